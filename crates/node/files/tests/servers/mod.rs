@@ -162,12 +162,16 @@ fn lines_that_a_lost_client_sends_late_do_not_reach_a_log_that_others_append_to(
         (0..30).for_each(|_| obey(&mut ranks[0], "write lost"));
         let cache = File::options().write(true).open(&log).unwrap();
         drop(ranks);
-        node.restart().restore(Epoch(1), &piece).unwrap();
+        let mut node = node.restart();
+        node.restore(Epoch(1), &piece).unwrap();
         cache.write_all_at(b"late", 50).unwrap();
         colleague.write_all(b"more").unwrap();
         assert_eq!(fs::read_to_string(&log).ok(), at_cut);
         let aside = fs::read_to_string(stage.path("log.set-aside-2")).unwrap();
         assert!(aside.contains("colleague") && aside.ends_with("more"), "{aside}");
+        // B2810. The late lines may just as well land on the colleague's.
+        cache.write_all_at(&vec![b'?'; aside.len()], 0).unwrap();
+        assert!(node.take_kept().iter().any(|it| it.contains("colleague")));
     }
 }
 

@@ -2,14 +2,17 @@
 //!
 //! Such a log usually keeps its inode, for the sake of the others who have it open. But the client would put its lines at
 //! their old offsets, over whatever is there by then. So that inode is set aside, with the others' lines and
-//! descriptors, and the job goes on in a new one.
+//! descriptors, and the job goes on in a new one. The late lines may overwrite those there, so they are copied too (B2810).
 
-use super::files::Plan;
+use super::files::{Plan, open_regardless};
 use super::names::Names;
 use super::ownership::Ownership;
 use super::verdict::Verdict;
 use crate::RollbackError;
+use crate::disk::read_or_zeros;
 use crate::identity::{FileId, Inode};
+use crate::unproved::Copier;
+use rangemap::RangeSet;
 use std::collections::BTreeMap;
 
 /// Comes once all else is decided.
@@ -35,6 +38,18 @@ pub(super) fn fence(
                 return Err(RollbackError::NotFenced(path.clone()));
             }
             plan.rebuild();
+        }
+        if let (Verdict::Shared { theirs, doubtful, .. }, Some(copier)) =
+            (&*verdict, Copier::of(&names.watch.journal))
+        {
+            let parts =
+                RangeSet::from_iter(theirs.iter().chain(doubtful).filter(|it| !it.is_empty()).cloned());
+            let log = open_regardless(&file).map_err(&failed)?;
+            let read = |buffer: &mut [u8], offset| read_or_zeros(&log, buffer, offset);
+            copier
+                .copy((&path, &read), &Vec::from_iter(parts), true)
+                .and_then(|()| copier.sync())
+                .map_err(&failed)?;
         }
         *verdict = Verdict::Foreign;
     }
