@@ -90,6 +90,7 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [a-job-keeps-its-build](a-job-keeps-its-build.md) | Resuming under every later release, with no code for old formats |
 | [journal-beside-the-files](journal-beside-the-files.md), [stated-identity-and-seals](stated-identity-and-seals.md) | Which job a command means, and which directories are cutline's |
+| [links-that-are-files](links-that-are-files.md) | Records that `find -type l -delete` passes over |
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
@@ -522,7 +523,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bugs/bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bugs/bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | mostly fixed |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | fixed |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B985](bugs/bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
 | [B986](bugs/bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
@@ -830,7 +831,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2782](bugs/bug-2782-a-rollback-sees-its-own-lock.md) | On NFS, a restore warned that closed files were open or locked | fixed |
-| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | open |
+| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | partly fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
@@ -898,7 +899,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3206](bugs/bug-3206-older-restart-file-looks-the-newest.md) | On MooseFS, a rollback left the older restart file looking the newest | fixed |
 | [B3207](bugs/bug-3207-directory-removed-after-commit.md) | A command's removal of a listed directory stopped the next restore | fixed |
 | [B3220](bugs/bug-3220-forked-processes-do-not-fit.md) | Forked children made a commit that no restore fitted into memory | fixed by refusing |
-| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed for writes that follow one another |
+| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed but for lines that ranks append by turns |
 | [B3222](bugs/bug-3222-readers-pile-up.md) | Mapped inputs used up the descriptors | fixed |
 | [B3225](bugs/bug-3225-long-host-range.md) | A long range of hosts takes all memory | fixed |
 | [B3226](bugs/bug-3226-largest-piece-is-copied-to-all.md) | The largest piece is copied to every node | fixed |

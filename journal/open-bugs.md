@@ -51,7 +51,6 @@ It goes strictly by what the bug's page shows:
 | [B972](bugs/bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
 | [B980](bugs/bug-980-listing-of-tmp-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
 | [B982](bugs/bug-982-open-input-grows.md) | **tried and failed** | Two stops were built, and both hit sound jobs. Only a private copy of each mapped input would tell. |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | A job that is running or was killed. Only a suspension keeps a copy of the links. |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
@@ -109,11 +108,13 @@ It goes strictly by what the bug's page shows:
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Unread inputs without a checksum. |
 | [B2781](copies-delay-messages.md) | **tried and failed** | Slower copies removed most long waits, but tripled L and gained no clear goodput. It has no test. |
-| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | not reached | A copy beside the log that is set aside would keep the lines. It is not built. |
+| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | **tried and failed** | The others' lines from before the restore are copied now. Later ones can still be overwritten. |
+| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | not reached | Scattered writes are fixed. The notes of lines that ranks append by turns are still held whole. |
+| [B3361](bugs/bug-3361-deferred-output-dies-in-a-power-cut.md) | **tried and failed** | The paths in a command's words are synced now. Nothing tells where a script writes. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
-| B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3373, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
+| B3171, B3195, B3344, B3345, B3373, B3375 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
 | B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
 | B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524, B3544, B3546, B3548, B3564 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
 | B3136, B3223, B3224, B3227, B3228, B3231, B3280, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |

@@ -79,3 +79,5 @@ That holds for any design: the first request that adds to a directory either nam
 So the choice is between waiting for a person after an ordinary loss, and a warning that names the file. The warning stays.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
+
+**The case** is `b100_late_creation_follows_exit_0.py`, in which the script stands in for the lost client. Withholding exit code 0 while such a name is free and its machine unaccounted for has been proposed, and not tried.

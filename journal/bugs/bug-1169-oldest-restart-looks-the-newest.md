@@ -36,3 +36,6 @@ Stopping the job at a lost note was not chosen: `stat` does not tell whether a p
 An input that each machine has of its own has that machine's time, as under `mpirun`.
 
 **Tests.** `nor_does_a_rollback_move_it`, and `restored_status.rs`, whose file server is FUSE. None runs on NFS.
+
+**Waiting for room** was thought through and not built. Most notes are needed when a commit removes a pin, and that is what frees a full disk. A job that deletes files to make room would wait for ever too.
+`b1169_more_notes_than_room.py` shows the rest.

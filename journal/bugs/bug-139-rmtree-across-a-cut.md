@@ -31,3 +31,5 @@ To know every such number, a snapshot would have to list the whole disk. A devic
 a stranger on one disk gets no numbers from its snapshot, since the two may have had the same.
 
 **Found by:** not recorded.
+
+**The rest** is shown by `a_directory_from_which_nothing_was_read_still_has_another_number_on_a_spare`. Putting every directory that the job has only looked at into the inventory has been proposed, and not tried.

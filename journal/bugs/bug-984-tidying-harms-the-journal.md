@@ -1,4 +1,4 @@
-# B984: Tidying the working directory harms the journal (mostly fixed)
+# B984: Tidying the working directory harms the journal (fixed)
 
 **How it showed.** After `chmod -R g+rwX .`, the next loss stopped the run with 65, and the message named no cure. After a restore and
 `find . -type d -empty -delete`, every snapshot aborted. `find . -xtype l -delete` removed undo records.
@@ -47,10 +47,11 @@ one more round trip for each record. That is why only the links above have one.
 
 **Found by** independent testing of the files.
 
-## A job script that clears its links (fixed for a job that has stopped by itself)
+## A job script that clears its links
 
-A review of the known bugs showed that `find . -type l -delete` before `cutline run` lost a suspended run. The last node to leave a journal now copies all of its links into one file (`link_pack.rs`), and the next command
-makes them again if `created` has gone. The copy counts only while no later incarnation has begun. It costs one walk through the journal at each suspension or failure, and a mark for each block.
+A review of the known bugs showed that `find . -type l -delete` before `cutline run` lost a suspended run. The first fix copied all links into one file at a suspension, which took a walk through the journal and
+did nothing for a job that was running or had been killed.
 
-A job that was killed has no such copy, and nor has one whose last command was refused in its rollback. The first would need every link's making and removal in a log, from some thirty places; that was not built.
-The forms `suspended` and `killed` of `b984_relinking_inputs_loses_a_suspended_run.py` show both sides.
+**The links are now regular files,** and that copy is gone. [links-that-are-files.md](../links-that-are-files.md) has the options and the price. The spelling above remains for the few links that are still symbolic.
+
+**Tests.** Both forms of `b984_relinking_inputs_loses_a_suspended_run.py` and of `b984_links_are_deleted_while_the_job_runs.py`, and `a_rollback_is_right_although_every_symbolic_link_of_the_journal_has_been_deleted`.

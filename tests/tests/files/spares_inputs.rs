@@ -552,6 +552,17 @@ fn a_spares_own_directories_have_the_numbers_and_the_times_of_birth_of_the_first
     }
 }
 
+/// B139, which is open. When this fails, the bug is fixed, and 0 is the code to expect.
+#[test]
+fn a_directory_from_which_nothing_was_read_still_has_another_number_on_a_spare() {
+    if in_namespaces() {
+        let look = "$(stat -c %i ../data/deep)";
+        let (first, last) =
+            (format!("before={look}; echo seen; "), format!("[ \"$before\" = \"{look}\" ] || exit 7"));
+        move_after(&first, "mkdir -p run data/deep", "true", &last, true).all_exit_with(7);
+    }
+}
+
 /// B139. The ranks work in `run`, so `data` does not travel.
 #[test]
 fn and_so_have_its_inputs_and_the_directories_from_which_the_job_has_read() {
