@@ -20,7 +20,7 @@ So only the wait of a `fork` was new, and the rest was old. On a file server eac
 
 | Change | What it gains by itself |
 |---|---|
-| Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 7, down from some 55. The pause halves: from 313 to 135 ms for 5,000 files, and from 68 to 29 ms for 300 libraries. It did nothing for 750 mappings. |
+| Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 6, down from some 65. The pause halves: from 313 to 135 ms for 5,000 files, and from 68 to 29 ms for 300 libraries. It did nothing for 750 mappings. |
 | The mappings that an image leaves out are sorted. | Comparing all pairs had been 36% of the pause with 750 mappings. |
 | With over 100 files, their names are not searched for again just before the pause. | It saves some 12 calls for each file, or several requests on a server. That was no part of the rank's own stop, but peers that had cut were waiting. It was not timed. |
 | The checkpointer gives way to a `fork`. | The longest stop fell from 1,000 to 80 ms, which is the cut. |

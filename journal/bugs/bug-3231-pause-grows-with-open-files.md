@@ -4,7 +4,7 @@
 
 **How it showed.** A rank with 5,000 open outputs stood still for over 100 ms in each snapshot.
 
-**Cause.** The cut made some 22 system calls for each descriptor, and some 55 for each library, most of them repeats. Three searches compared all pairs of files or mappings.
+**Cause.** The cut made some 22 system calls for each descriptor, and some 65 for each library, most of them repeats. Three searches compared all pairs of files or mappings.
 
 **Fix.** Each question is asked once for each file; see [the work in the pause](../work-in-the-pause.md).
 
