@@ -58,9 +58,17 @@ impl Rank {
 #[test]
 fn stops_and_waits_join_up_and_count_once_from_ten_milliseconds_on() {
     let pause_ms = Rank::new(0).pause_ms(|it| {
-        (it.wait(4), it.stop(8), it.work(8));
-        (it.stop(9), it.work(11), it.wait(9), it.work(5));
-        (it.wait(2), it.stop(12), it.wait(1), it.work(45));
+        it.wait(4);
+        it.stop(8);
+        it.work(8);
+        it.stop(9);
+        it.work(11);
+        it.wait(9);
+        it.work(5);
+        it.wait(2);
+        it.stop(12);
+        it.wait(1);
+        it.work(45);
         it.wait(3000);
     });
     assert_eq!(pause_ms, 12 + 15 + 3000);
@@ -71,7 +79,10 @@ fn messages_that_trickle_into_one_call_are_one_gap() {
     for (first, pause_ms) in [(Place::InCall, 39), (Place::Elsewhere, 0)] {
         let (place, ms) = (Cell::new(first), Duration::from_millis);
         let trickle = |it: &mut Rank| {
-            (0..10).for_each(|_| _ = (it.gaps.note_wait(&place, it.now, it.now + ms(3)), it.work(4)))
+            for _ in 0..10 {
+                it.gaps.note_wait(&place, it.now, it.now + ms(3));
+                it.work(4);
+            }
         };
         assert_eq!(Rank::new(0).pause_ms(trickle), pause_ms);
     }
@@ -82,19 +93,27 @@ fn messages_that_trickle_into_one_call_are_one_gap() {
 fn late_messages_count_to_within_a_fifth_however_long_they_are() {
     for (seed, (least, most)) in (0..100).zip([(10, 30), (200, 260), (10, 900), (1000, 2000)].repeat(25)) {
         let mut rank = Rank::new(seed);
-        (rank.wait(300), rank.work(50), rank.wait(90), rank.work(20), rank.wait(60), rank.work(2000));
+        rank.wait(300);
+        rank.work(50);
+        rank.wait(90);
+        rank.work(20);
+        rank.wait(60);
+        rank.work(2000);
         for _ in 0..5 {
             let mut true_ms = 0;
             let pause_ms = rank.pause_ms(|it| {
                 it.repeat(8, |it| {
                     let (late, rest) = (it.between(least, most), it.between(1, 400));
-                    (it.wait(late), it.work(rest));
+                    it.wait(late);
+                    it.work(rest);
                     true_ms += late;
                 })
             });
             assert!((true_ms * 4 / 5..=true_ms).contains(&pause_ms), "seed {seed}: {pause_ms} of {true_ms}");
             let hiccup = rank.between(10, 60);
-            (rank.work(1000), rank.wait(hiccup), rank.work(3000));
+            rank.work(1000);
+            rank.wait(hiccup);
+            rank.work(3000);
         }
     }
 }
@@ -112,7 +131,8 @@ const HABITS: [(u64, u64, u64, u64); 6] = [
 fn step(rank: &mut Rank, (times, wait, work, further): (u64, u64, u64, u64), percent: u64) {
     for _ in 0..times {
         let wait = rank.between(wait * 9 / 10, wait * 11 / 10) * percent / 100;
-        (rank.wait(wait), rank.work(work));
+        rank.wait(wait);
+        rank.work(work);
     }
     rank.work(further);
 }
@@ -136,7 +156,9 @@ fn a_stall_and_a_stop_show_among_the_programs_own_waits() {
         let mut rank = Rank::new(1);
         rank.repeat(200, |it| step(it, habit, 100));
         let pause_ms = rank.pause_ms(|it| {
-            (it.stop(20), it.repeat(5, |it| step(it, habit, 100)), it.wait(600));
+            it.stop(20);
+            it.repeat(5, |it| step(it, habit, 100));
+            it.wait(600);
         });
         assert!((500..=620).contains(&pause_ms), "{pause_ms} with {habit:?}");
     }
@@ -145,6 +167,13 @@ fn a_stall_and_a_stop_show_among_the_programs_own_waits() {
 #[test]
 fn a_snapshot_within_one_long_wait_counts_only_its_stop() {
     let mut rank = Rank::new(0);
-    (rank.wait(4000), rank.work(1), rank.wait(1000));
-    assert_eq!(rank.pause_ms(|it| _ = (it.wait(40), it.stop(12), it.wait(900))), 12);
+    rank.wait(4000);
+    rank.work(1);
+    rank.wait(1000);
+    let snapshot = |it: &mut Rank| {
+        it.wait(40);
+        it.stop(12);
+        it.wait(900);
+    };
+    assert_eq!(rank.pause_ms(snapshot), 12);
 }
