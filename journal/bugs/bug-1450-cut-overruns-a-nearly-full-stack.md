@@ -40,5 +40,14 @@ That replaced two other changes of stack: the one for fences, and the one that t
 - Once `makecontext` has been given a local variable, calls from the frames above it move too. A handler that interrupts one and scans to the stack's end dies.
 - A handler with `SA_ONSTACK` that interrupts a coroutine's call runs on our stack and not on the program's signal stack. `sigaltstack` tells it so.
 
+**Moving only the file calls** was studied, and not built. In the release's code, the frames that lie outside the shield are many, of 300 to 1,100 bytes each, so no single one could be moved away.
+
+| Way | What stands against it |
+|---|---|
+| Move them, and run a handler that interrupts one on the program's stack | Its context still has our stack pointer. A collector that scans from there misses objects, and a false pointer would break unwinding. |
+| Move them, and hold handlers back | Right for regular files, whose calls no signal interrupts. An `open` or `write` of a pipe must let handlers run, and so has to go back to the program's stack for the wait. Our frames must then lie on another stack than the signal stack, and a jump out of the wait loses that. |
+
+The second looks sound, but it changes the path of every file call.
+
 **Tests.** `jumps_out_of_a_coroutines_calls_do_not_use_up_the_mappings`, `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`,
 `an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run`, and `fixed/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.

@@ -11,6 +11,6 @@
 **Libraries.** The loader opens a program's libraries before any code of ours runs, so one that another machine had replaced was loaded in its old version, with exit code 0. That was reproduced on NFS 4.2, where the plain run was right.
 The job now lists each name with `.so` that it takes from a file, for as long as the pin lasts (`undo/src/libraries.rs`), and each `exec` first asks the server about those. That costs about four requests for each `exec`, and two for each such library.
 Following the loader's search instead would have meant reading every library's dependencies and `ld.so.cache`. Starting the program again once it is seen to have an old library would run constructors twice.
-A library whose name lacks `.so` is not covered.
+A library whose name lacks `.so` is not covered, and nor is one that a program outside the job replaces.
 
 **Test.** `ranks_replace_and_remove_what_the_other_uses_and_holds`, and `a_program_does_not_load_a_library_that_another_client_has_removed`, in `make test-nfs`.

@@ -7,10 +7,13 @@ that the kernel cannot write out, which is looked at throughout the restore.
 `control`: the same bytes are written in calls of 8,000.
 """
 import os
+import signal
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from sizes import CONTROL, CUES, Job, Path, broken, build, cue, held, signal, suppress, void
+from sizes import CONTROL, CUES, Job, broken, build, cue, held, void
 
 LINES, GROWTH_MB_MAX = 300000, 64
 MODEL = build(r"""
