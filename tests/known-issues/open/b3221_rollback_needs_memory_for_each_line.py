@@ -15,7 +15,7 @@ from pathlib import Path
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from sizes import CONTROL, CUES, Job, broken, build, cue, held, void
 
-LINES, GROWTH_MB_MAX = 300000, 64
+LINES, GROWTH_MB_MAX = 300000, 32
 MODEL = build(r"""
 int main(int c, char **v) {
     long count = atol(v[1]) / 2, each = atol(v[2]), words[1000];

@@ -153,7 +153,7 @@ fn the_id_of_a_process_that_had_ended_before_a_restore_reaches_no_stranger() {
 fn nor_does_that_of_another_ranks_process() {
     let other = "true & wait; echo $! >../cues/helper; until [ -e ../cues/done ]; do sleep .05; done; exit";
     let first = format!("[ $# = 0 ] || {{ {other}; }}; until [ -s ../cues/helper ]; do sleep .05; done");
-    ended_process_is_not_found("--local-nodes 1 -n 1 sh wrapper : -n 1 sh wrapper other", &first);
+    ended_process_is_not_found("--local-nodes 1 --spares 1 -n 1 sh wrapper : -n 1 sh wrapper other", &first);
 }
 
 /// The wrapper's `first` line has such a process write its id into a file.
