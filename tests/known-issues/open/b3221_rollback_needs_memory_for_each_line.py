@@ -7,12 +7,15 @@ that the kernel cannot write out, which is looked at throughout the restore.
 `control`: the same bytes are written in calls of 8,000.
 """
 import os
+import signal
 import sys
+from contextlib import suppress
+from pathlib import Path
 
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from sizes import CONTROL, CUES, Job, Path, broken, build, cue, held, signal, suppress, void
+from sizes import CONTROL, CUES, Job, broken, build, cue, held, void
 
-LINES, GROWTH_MB_MAX = 300000, 64
+LINES, GROWTH_MB_MAX = 300000, 32
 MODEL = build(r"""
 int main(int c, char **v) {
     long count = atol(v[1]) / 2, each = atol(v[2]), words[1000];
