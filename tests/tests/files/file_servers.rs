@@ -126,11 +126,14 @@ fn outputs_and_the_archive_are_synced_one_by_one_before_they_count_as_saved() {
         job.prints("step 1");
         job.snapshot_now();
         job.next("snapshot_archived");
-        let mut seen = BTreeSet::new();
-        let Unsynced { files: mut bytes, names } =
-            replay(&job, kind, |_, path, _| _ = seen.insert(path.into()));
-        // It was synced under its new name.
-        assert!(bytes.remove(Path::new("out/0")) && seen.contains(Path::new("out/first")));
+        let (mut seen, mut is_first_synced) = (BTreeSet::new(), false);
+        let Unsynced { files: mut bytes, names } = replay(&job, kind, |call, path, _| {
+            is_first_synced |= call == "sync" && path == "out/first";
+            seen.insert(path.into());
+        });
+        // It was synced under its new name, and under its old one only if it had come to rest by then.
+        bytes.remove(Path::new("out/0"));
+        assert!(is_first_synced && seen.contains(Path::new("out/0")), "{kind}");
         assert!(matching(&seen, &["out/"]).len() > files && !matching(&seen, &[".piece"]).is_empty());
         assert_eq!(matching(&bytes, &["out/", "seen"]), [""; 0], "{kind}");
         assert_eq!(matching(&names, &["out/", ".piece"]), [""; 0], "{kind}");

@@ -399,6 +399,17 @@ fn commit_past_the_lost_work(job: &mut Job) {
     (0..3).for_each(|_| _ = job.snapshot_now());
 }
 
+/// B2031. Without this, a build that stops at every late look would pass the next four.
+#[test]
+fn a_new_look_of_the_thread_that_is_past_the_lost_work_finds_what_is_there() {
+    let Some((mut job, _disk)) = resume_after_a_power_cut(AHEAD, "look()", "ahead(); look()") else { return };
+    commit_past_the_lost_work(&mut job);
+    shell(&job.sandbox, "rm warm");
+    job.cue("past");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True\nFalse\n");
+}
+
 /// B2031. The lost work has made the look at once, and the redone work makes it when the main thread is far beyond.
 fn a_late_look_stops_or_finds_the_same(lost: &str, redone: &str) {
     let work = format!("if is_redone(): {redone}\nelse: {lost}");

@@ -18,6 +18,8 @@ pub enum RollbackError {
     Replaced(PathBuf, u32),
     NoRoom(PathBuf),
     Unreadable(PathBuf),
+    /// The rollback has cut this log back just as another program appended to it.
+    LineLost(PathBuf),
     NumberReused(PathBuf),
     Damaged(String),
     Lost(PathBuf),
@@ -64,6 +66,7 @@ impl RollbackError {
         match self {
             Self::Edited(_)
             | Self::StillEdited(_)
+            | Self::LineLost(_)
             | Self::Missing(_)
             | Self::Vanished(_)
             | Self::Emptied(_) => {
@@ -133,6 +136,12 @@ impl RollbackError {
                 path,
                 "has no room for a copy of bytes that the rollback would remove, and that are not known to be the job's",
                 "make room there, or stop the job and name another place with --kept-files",
+            ),
+            Self::LineLost(path) => about(
+                path,
+                "may have lost a line that another program appended just as the job's own lines were being taken out",
+                "the last commit is intact; add that line again if it matters, give that program a log of its own, and run \
+                 the same command again",
             ),
             Self::Unreadable(path) => about(
                 path,
@@ -247,6 +256,7 @@ impl RollbackError {
                 Some(Self::ReadsLost(path)) => Self::ReadsLost(path.clone()),
                 Some(Self::NoRoom(path)) => Self::NoRoom(path.clone()),
                 Some(Self::NumberReused(path)) => Self::NumberReused(path.clone()),
+                Some(Self::LineLost(path)) => Self::LineLost(path.clone()),
                 Some(Self::Unreadable(path)) => Self::Unreadable(path.clone()),
                 _ => Self::Io { path: path.into(), source },
             },

@@ -233,6 +233,10 @@ impl FileSystem {
         (self.orders_metadata() && !self.is_overlay()) || self.magic == TMPFS
     }
 
+    pub(crate) fn is_in_memory(self) -> bool {
+        self.magic == TMPFS
+    }
+
     pub(crate) fn is_overlay(self) -> bool {
         self.magic == OVERLAY
     }

@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Notes are padded to a multiple of this. A [`Session`] or [`Run`] takes one slot, and is rewritten in place.
-const SLOT_BYTES: usize = 128;
+pub(crate) const SLOT_BYTES: usize = 128;
 const SEALED: &str = "sealed-notes.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +49,25 @@ pub(crate) enum Note {
     Relabelling(FileId, Labels),
     /// That call has returned, and has left these.
     Relabelled(FileId, Labels),
+    /// The agent writes this one, and keeps it apart: see [`crate::seals::resting`].
+    Rested(Rest),
+    /// Withdraws the [`Rest`] that follows that turn, if there is one. Nothing was `found` if a call was still under way.
+    Woken {
+        file: FileId,
+        turn: u64,
+        found: Option<Stamp>,
+    },
+}
+
+/// A file server has all that the process has done to the file, with its receipts and notes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Rest {
+    pub writer: u64,
+    pub file: FileId,
+    /// The number of its last call.
+    pub turn: u64,
+    /// None if it has only held the file open in this epoch.
+    pub left: Option<Stamp>,
 }
 
 /// The time from a process's first change to a file until it closes it.
@@ -77,7 +96,8 @@ pub(crate) struct Run {
     /// A write of this length is under way, and will land at the run's end or beyond it.
     pub pending_bytes: u64,
     pub digest: Digest,
-    /// The file server has all that the process has appended, and will have this note withdrawn before it gets more.
+    /// The file server has all that the process has appended, but for a write that is under way. It will have this note
+    /// replaced before it gets more.
     pub is_final: bool,
 }
 
@@ -256,9 +276,11 @@ impl Records {
     fn notes_in(&self, directories: &[PathBuf]) -> io::Result<Vec<(u64, Vec<Note>)>> {
         let files = parallel::map(directories, |it| entries(it))?.into_iter().flatten();
         let files = files.filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it.path)));
-        parallel::map(&Vec::from_iter(files), |(writer, path)| {
-            Ok((*writer, self.parse(&unless_absent(std::fs::read(path))?.unwrap_or_default())))
-        })
+        parallel::map(&Vec::from_iter(files), |(writer, path)| Ok((*writer, self.notes_at(path)?)))
+    }
+
+    pub(crate) fn notes_at(&self, path: &std::path::Path) -> io::Result<Vec<Note>> {
+        Ok(self.parse(&unless_absent(std::fs::read(path))?.unwrap_or_default()))
     }
 
     /// Whether every record that the notes mention is still there.

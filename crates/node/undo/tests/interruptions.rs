@@ -93,7 +93,7 @@ impl Job {
         };
         let end = log.metadata().unwrap().len();
         recorder.expect_write(to, end, &[line.as_bytes()], WriteKind::Append).unwrap();
-        recorder.expect_append(file.id, len_bytes).unwrap();
+        recorder.expect_append(file.id, len_bytes, false).unwrap();
         (&log).write_all(line.as_bytes()).unwrap();
         trouble.inspect(|it| it.store(true, SeqCst));
         let end = (&log).stream_position().unwrap();

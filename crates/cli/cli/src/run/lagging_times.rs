@@ -2,20 +2,12 @@
 
 use crate::refusal::Refusal;
 use cutline_agent::Config;
+use cutline_files::lagging_times::{Mount, RISK, ask, cure, doubtful, mount_table, mounts_in};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
-/// Nothing but this program of GPFS's shows the setting.
-const MMLSFS: &str = "/usr/lpp/mmfs/bin/mmlsfs";
-const RISK: &str = "so an edit of an input there could be missed";
-
-/// A device, the place where it is mounted, and its type.
-type Mount<'a> = [&'a str; 3];
-
-/// For a new job. It may open files on any GPFS, but is refused only for one that its command names or works in.
+/// For a new job. It is refused here for a GPFS that its command names or works in, and by a rank that opens an input on any other.
 pub(super) fn check(config: &Config) -> Result<(), Refusal> {
-    let table = std::fs::read_to_string("/proc/self/mounts").unwrap_or_default();
-    for warning in judge(&table, || named_paths(config), ask)? {
+    for warning in judge(&mount_table(), || named_paths(config), ask)? {
         cutline_agent::say!("cutline: warning: {warning}");
     }
     Ok(())
@@ -32,50 +24,33 @@ fn named_paths(config: &Config) -> Vec<PathBuf> {
     paths.iter().filter_map(|it| it.canonicalize().ok()).collect()
 }
 
-fn ask(device: &str) -> String {
-    let asked = Command::new("timeout").args(["20", MMLSFS, device, "-E"]).stdin(Stdio::null()).output();
-    asked.map(|it| String::from_utf8_lossy(&it.stdout).into()).unwrap_or_default()
-}
-
-/// Returns the warnings. All are asked at once, since each may be slow to answer.
+/// Returns the warnings.
 fn judge(
     table: &str,
     named: impl FnOnce() -> Vec<PathBuf>,
     ask: impl Fn(&str) -> String + Sync,
 ) -> Result<Vec<String>, Refusal> {
-    let rows = table.lines().filter_map(|it| Vec::from_iter(it.split(' ')).first_chunk().copied());
-    let mounts: Vec<Mount> = rows.collect();
-    let mut doubtful = std::thread::scope(|scope| {
-        let gpfs = mounts.iter().filter(|it| it[2] == "gpfs");
-        let asked = Vec::from_iter(gpfs.map(|it| (it, scope.spawn(|| has_lagging_times(&ask(it[0]))))));
-        Vec::from_iter(asked.into_iter().map(|(it, answer)| (it, answer.join().ok().flatten())))
-    });
-    doubtful.retain(|(_, lags)| *lags != Some(false));
+    let mounts = mounts_in(table);
+    let doubtful = doubtful(&mounts, ask);
     let named = if doubtful.is_empty() { Vec::new() } else { named() };
     let mount_of =
         |path: &Path| mounts.iter().filter(|it| path.starts_with(it[1])).max_by_key(|it| it[1].len());
-    let verdict = |(mount @ [device, place, _], lags): (&Mount, Option<bool>)| match (
+    let verdict = |(mount @ [device, place, _], lags): (Mount, bool)| match (
         lags,
-        named.iter().find(|it| mount_of(it) == Some(mount)),
+        named.iter().find(|it| mount_of(it) == Some(&mount)),
     ) {
-        (None, _) => {
+        (false, _) => {
             Ok(format!("`mmlsfs {device} -E` does not say whether file times lag in {place}, {RISK}"))
         }
-        (_, None) => Ok(format!("{place} is a GPFS whose file times lag, {RISK}")),
+        (_, None) => {
+            Ok(format!("{place} is a GPFS whose file times lag, so the job may read no input there"))
+        }
         (_, Some(path)) => Err(Refusal::usage(
             format!("{} is on a GPFS whose file times lag, {RISK}", path.display()),
-            format!(
-                "use another file system, or ask its administrator to restore the default with `mmchfs {device} -E yes`"
-            ),
+            cure(device),
         )),
     };
     doubtful.into_iter().map(verdict).collect()
-}
-
-fn has_lagging_times(listing: &str) -> Option<bool> {
-    let says =
-        |value| listing.to_lowercase().lines().any(|it| it.split_whitespace().take(2).eq(["-e", value]));
-    (says("no") || says("yes")).then(|| says("no"))
 }
 
 #[cfg(test)]

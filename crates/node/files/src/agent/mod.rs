@@ -17,6 +17,7 @@
 //!   so that they need no pins. `watch_poller` looks after the files that the job makes again after a rollback.
 //! - `made_again` keeps a copy of each of those, and `taken` looks for files that scripts have taken too early.
 //! - `output_syncer` syncs outputs in the background, so that a power cut hides no script that empties them.
+//! - `sealer` seals the files that have come to rest, where that takes a sync.
 //! - `lease_timer` stops a rollback, a poller or a copy whose lease has ended, and `gate_pass` makes later rollbacks wait
 //!   for it. `fencing` does that waiting, for the agents and the ranks of earlier incarnations.
 
@@ -60,6 +61,7 @@ mod restoring;
 mod room;
 mod roster;
 mod saving;
+mod sealer;
 mod sharing;
 mod stale_journal;
 mod taken;

@@ -1,4 +1,4 @@
-//! Finds out whether one of cutline's own processes holds a file for long: an heir that runs it, or the agent that hashes it.
+//! Finds out whether one of cutline's own processes holds a file for long: an heir that runs it, or the agent that hashes or seals it.
 
 use super::heirs::heirs;
 use super::kernel::borrow;
@@ -16,6 +16,7 @@ pub(super) fn may_cutline_hold(file: &Inode, path: &Path) -> bool {
     file.glance.is_regular()
         && file.file_system.kind().makes_placeholders
         && ((file.glance.mode() & 0o111 != 0 && is_mapped_by_heir(path))
+            || super::process::page().rests.is_being_flushed(file.id)
             || (file.glance.size_bytes() >= HASHED_BYTES_MIN && is_open_in_agent(path)))
 }
 

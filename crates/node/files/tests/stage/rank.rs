@@ -235,6 +235,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
     match order.split(' ').collect::<Vec<_>>()[..] {
         ["prepare", epoch] => cutline_files::prepare(Epoch(number(epoch))),
         ["cut", epoch] => cut(number(epoch)),
+        ["ended", epoch] => cutline_files::note_ended(Epoch(number(epoch))),
         ["close", epoch] => {
             return cutline_files::close(Epoch(number(epoch)))
                 .map_or_else(|it| it.to_string(), |()| "ok".into());

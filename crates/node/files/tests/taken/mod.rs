@@ -4,6 +4,7 @@ mod changes;
 mod logs;
 mod own_disks;
 mod proofs;
+mod rests;
 mod seals;
 mod standing;
 mod unasked;

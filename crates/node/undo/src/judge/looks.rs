@@ -80,7 +80,10 @@ fn hash(file: &Inode, size_bytes: u64) -> io::Result<u64> {
 pub(super) struct Noted {
     sessions: Vec<Session>,
     writers: BTreeSet<u64>,
-    is_relabelled: bool,
+    /// What the job's calls that set attributes have found and left, and how many processes have made them.
+    found_labels: Vec<Labels>,
+    left_labels: Vec<Labels>,
+    relabellers: BTreeSet<u64>,
 }
 
 impl Noted {
@@ -95,7 +98,12 @@ impl Noted {
                             noted.sessions.push(session);
                             noted.writers.insert(writer);
                         }
-                        Note::Relabelling(file, _) => all.entry(file).or_default().is_relabelled = true,
+                        Note::Relabelling(file, found) => {
+                            let noted = all.entry(file).or_default();
+                            noted.found_labels.push(found);
+                            noted.relabellers.insert(writer);
+                        }
+                        Note::Relabelled(file, left) => all.entry(file).or_default().left_labels.push(left),
                         _ => {}
                     }
                 }
@@ -108,14 +116,31 @@ impl Noted {
     pub(super) fn vouches_for(&self, look: Look) -> bool {
         let sizes = self.sessions.iter().map(|it| it.left.map(|it| it.size_bytes));
         // A client that answers from its cache may not have heard of the last changes yet.
-        let has_heard =
-            !self.is_relabelled && sizes.clone().max().is_none_or(|it| it == Some(look.stamp.size_bytes));
+        let has_heard = self.relabellers.is_empty()
+            && sizes.clone().max().is_none_or(|it| it == Some(look.stamp.size_bytes));
         sizes.clone().all(|it| it.is_some()) && (look.is_fresh || has_heard)
     }
 
     /// Likewise for its mode and attributes, which stay the same while the job writes.
     pub(super) fn lasting_labels(&self, look: Look) -> Option<Labels> {
-        (look.is_fresh || !self.is_relabelled).then_some(look.labels)
+        (look.is_fresh || self.relabellers.is_empty()).then_some(look.labels)
+    }
+
+    /// Whether the job's calls do not lead from the labels `then` to those of `now`. A client may show any earlier ones.
+    fn has_other_labels(&self, then: Labels, now: Labels) -> bool {
+        // cutline itself lets the owner read and write for a moment, to open a file.
+        let is_same = |one: &Labels, other: &Labels| {
+            (one.permissions ^ other.permissions) & 0o177 == 0
+                && one.xattrs.zip(other.xattrs).is_none_or(|it| it.0 == it.1)
+        };
+        let is_own = |seen: &Labels| self.left_labels.iter().chain([&then]).any(|it| is_same(it, seen));
+        // Of two calls at once, the first may leave labels that only a third finds.
+        let is_found_own = match self.relabellers.len() {
+            0 | 1 => self.found_labels.iter().all(is_own),
+            _ => self.found_labels.iter().any(|it| is_same(it, &then)),
+        };
+        let have_returned = self.found_labels.len() == self.left_labels.len();
+        have_returned && !(is_found_own && (self.relabellers.len() > 1 || is_own(&now)))
     }
 
     /// What others have done between two looks, if these are all the notes of that time. Of several writers no order is known.
@@ -126,11 +151,11 @@ impl Noted {
             .first()
             .filter(|it| it.is_creation)
             .map(|it| Labels::new(it.found_mode.into(), Some(&Default::default())));
-        if let Some(own) = created.or(labels).filter(|_| !self.is_relabelled) {
-            // cutline itself lets the owner read and write for a moment, to open a file.
-            changes.attributes = (own.permissions ^ now.labels.permissions) & 0o177 != 0
-                || own.xattrs.zip(now.labels.xattrs).is_some_and(|it| it.0 != it.1);
-        }
+        // A file's first call may come before its maker has looked at it.
+        let first = created
+            .or(labels)
+            .filter(|_| created.is_none() || self.relabellers.is_empty() || self.writers.len() == 1);
+        changes.attributes = first.is_some_and(|it| self.has_other_labels(it, now.labels));
         if self.writers.len() > 1 {
             return changes;
         }

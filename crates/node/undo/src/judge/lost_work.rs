@@ -33,6 +33,8 @@ pub(crate) struct LostWork<'a> {
     tree: &'a Tree,
     ownership: &'a Ownership,
     target: Epoch,
+    /// See [`seals::lasting`].
+    lifted_before: Epoch,
     observed: BTreeMap<FileId, Vec<Read>>,
     /// Each file that it has named or used, with each of its paths, and its seal if it has had the file in hand.
     files: BTreeMap<(FileId, PathBuf), Option<Seal>>,
@@ -60,7 +62,9 @@ impl<'a> LostWork<'a> {
         })?;
         let files =
             all.into_iter().zip(seals.into_iter().map(|seal| seal.filter(|it| it.epoch >= target))).collect();
-        Ok(Self { journal, past, tree, ownership, target, observed, files })
+        let lifted_before =
+            if is_remote { target } else { seals::lasting::lifted_before(journal, incarnation)? };
+        Ok(Self { journal, past, tree, ownership, target, lifted_before, observed, files })
     }
 
     fn reads(&self, file: FileId) -> &[Read] {
@@ -103,6 +107,8 @@ impl<'a> LostWork<'a> {
             has_lost_power = self.ownership.power_cut_ns_of(path, inode.status()?)?.is_some();
             if !has_lost_power || (inode.file_system.orders_metadata() && inode.glance.inode().0 == device) {
                 changes |= seal.changes_of(&inode, has_lost_power)?;
+            } else {
+                changes |= seal.changes_after_power_cut(&inode, self.lifted_before)?;
             }
         }
         Ok((changes, has_lost_power))

@@ -62,8 +62,8 @@ impl RankLogs {
         disk::sync(&self.journal.marks_directory(self.incarnation))
     }
 
-    /// Syncs the logs of the epochs from `first` to `last`.
-    pub fn sync(&self, first: Epoch, last: Epoch) -> io::Result<()> {
+    /// Syncs the logs of the epochs from `first` to `last`. If it `vouches`, a second sync makes it durable that they are whole.
+    pub fn sync(&self, (first, last): (Epoch, Epoch), vouches: bool) -> io::Result<()> {
         let epochs = match first == last {
             true => vec![self.journal.records(self.incarnation, last)],
             false => self.journal.epochs_from(first)?,
@@ -71,7 +71,7 @@ impl RankLogs {
         epochs
             .iter()
             .filter(|it| it.incarnation == self.incarnation)
-            .try_for_each(|it| it.sync_reads(self.rank))
+            .try_for_each(|it| it.sync_reads(self.rank, vouches))
     }
 }
 

@@ -111,7 +111,7 @@ mod tests {
                     .unwrap();
                 if number == 1 {
                     RankLogs { journal: journal.clone(), incarnation, rank }
-                        .sync(Epoch(0), Epoch(0))
+                        .sync((Epoch(0), Epoch(0)), true)
                         .unwrap();
                 }
             }

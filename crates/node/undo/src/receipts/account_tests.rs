@@ -187,7 +187,8 @@ fn an_edit_that_the_job_has_written_over_shows_in_the_checksum_of_the_old_bytes(
             io::Read::read_exact(&mut &model.bytes[offset as usize..], buffer)
         };
         let (mut now, mut at_cut) = (Bytes::new(CELL_BYTES, read), Bytes::new(0, read));
-        let news = model.account.written_news(&crate::bytes::ranges(0..CELL_BYTES), (&mut now, &mut at_cut));
+        let news =
+            model.account.written_news(&crate::bytes::ranges(0..CELL_BYTES), (&mut now, &mut at_cut), false);
         assert_eq!(!news.unwrap().is_empty(), is_found);
     }
 }

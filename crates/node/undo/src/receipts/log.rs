@@ -86,8 +86,12 @@ impl Records {
     }
 
     pub(crate) fn create_receipts(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
+        self.create_among_receipts(block, &format!("{writer:x}"))
+    }
+
+    pub(crate) fn create_among_receipts(&self, block: Block, name: &str) -> io::Result<OwnedFd> {
         let directory = self.receipts_directory().join(block.0.to_string());
-        let open = || open_or_create(&directory.join(format!("{writer:x}")));
+        let open = || open_or_create(&directory.join(name));
         open().or_else(|_| {
             make_directory(&self.receipts_directory())?;
             make_directory(&directory).and_then(|()| open())
@@ -96,7 +100,7 @@ impl Records {
 }
 
 /// A network client may remember the directory from before other machines added to it.
-pub(super) fn fresh_entries(directory: &Path) -> io::Result<Vec<disk::Entry>> {
+pub(crate) fn fresh_entries(directory: &Path) -> io::Result<Vec<disk::Entry>> {
     unless_absent(Status::fresh(directory)).and_then(|_| entries(directory))
 }
 

@@ -30,10 +30,8 @@ pub(super) struct Sessions {
     unnoted_creations: BTreeSet<FileId>,
     /// The files whose runs the file server may have as final.
     finals: BTreeSet<FileId>,
-    /// For making runs final.
+    /// For making runs final after appends that are no lines.
     allowance: Allowance,
-    /// Whether some of that was left when the latest append began, so that its own wait does not count against it.
-    is_final_due: bool,
 }
 
 impl Sessions {
@@ -49,7 +47,6 @@ impl Sessions {
             unnoted_creations,
             finals,
             allowance,
-            is_final_due: false,
         }
     }
 
@@ -192,11 +189,14 @@ impl Sessions {
     }
 
     /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
+    ///
+    /// A log may never come to rest, and others add their lines between the job's. So a file server is told of each line before it
+    /// gets it, and of other appends as far as that is cheap. Whatever else it has is somebody else's, even if this machine is lost.
     pub(super) fn expect_append(
         &mut self,
         output: &mut Output,
         file: FileId,
-        len_bytes: u64,
+        (len_bytes, is_line): (u64, bool),
     ) -> io::Result<()> {
         // Until this is done, the last append counts as under way, and only one can.
         self.write_runs(output)?;
@@ -208,41 +208,31 @@ impl Sessions {
             Some((run, at)) => (run.clone(), Some(*at)),
             None => (Run::empty(file, start), None),
         };
-        (run.pending_bytes, run.is_final) = (len_bytes, false);
+        // While a snapshot is being taken, the waits would be part of its pause.
+        let is_final = output.file_system.is_remote()
+            && !output.writer.state().may_defer_sync
+            && (self.allowance.is_left() || (is_line && !output.writer.is_saving()));
+        (run.pending_bytes, run.is_final) = (len_bytes, is_final);
         self.put_run(output, run, at)?;
-        self.is_final_due = self.allowance.is_left();
-        if self.finals.contains(&file) {
+        if is_final || self.finals.contains(&file) {
+            self.finals.insert(file);
             self.charged(|this| this.send(output))?;
-            self.finals.remove(&file);
+            (!is_final).then(|| self.finals.remove(&file));
         }
         Ok(())
     }
 
-    /// Comes after an append to a log on a file server. If there is time to spare, it has `send_log` bring the bytes
-    /// there, and then says so. Whatever follows them is then somebody else's, even if this machine is lost.
-    pub(super) fn make_final(
+    /// Comes between that write and its note. If the run is final, it has `send_log` bring the bytes to the server.
+    pub(super) fn send_append(
         &mut self,
-        output: &mut Output,
         file: FileId,
         send_log: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        // While a snapshot is being taken, the wait would be part of its pause.
-        let is_due = self.is_final_due && !output.writer.state().may_defer_sync;
-        let is_log = self.is_log(file);
-        let run = self.runs.get(&file).filter(|(it, _)| it.pending_bytes == 0 && self.unwritten.is_empty());
-        let Some((run, at)) = run.filter(|_| is_due && is_log && output.file_system.is_remote()).cloned()
-        else {
-            return Ok(());
-        };
-        self.finals.insert(file);
-        self.charged(|this| {
-            send_log()?;
-            this.put_run(output, Run { is_final: true, ..run }, Some(at))?;
-            this.send(output)
-        })
+        let is_due = self.runs.get(&file).is_some_and(|(it, _)| it.is_final && it.pending_bytes > 0);
+        if is_due { self.charged(|_| send_log()) } else { Ok(()) }
     }
 
-    /// Likewise for a log that the process has held open across its cut, which has brought its lines to the server. The
+    /// Makes the run final of a log that the process has held open across its cut, which has brought its lines to the server. The
     /// note goes there in its own time.
     pub(super) fn begin_final(&mut self, output: &mut Output, file: FileId) -> io::Result<()> {
         let log =
@@ -271,10 +261,14 @@ impl Sessions {
         };
         let (done, start) = (Run { pending_bytes: 0, ..run }, end.saturating_sub(len_bytes));
         if len_bytes == 0 || start == done.range.end {
+            // Until the server has this, it takes the log for one with cached lines.
+            let is_worth_sending = done.is_final && self.allowance.is_left();
             self.unwritten = vec![(done.extended(len_bytes, bytes), Some(at))];
-            return self.write_runs(output);
+            self.write_runs(output)?;
+            return if is_worth_sending { self.charged(|this| this.send(output)) } else { Ok(()) };
         }
-        self.unwritten = vec![(done, Some(at)), (Run::empty(file, start).extended(len_bytes, bytes), None)];
+        let next = Run { is_final: done.is_final, ..Run::empty(file, start) }.extended(len_bytes, bytes);
+        self.unwritten = vec![(Run { is_final: false, ..done }, Some(at)), (next, None)];
         self.write_runs(output).and_then(|()| self.send(output))
     }
 

@@ -1,7 +1,7 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
 use super::seen::STEP_BYTES;
-use super::tails::{Rest, Tails, set_lease};
+use super::tails::{Rest, Tails, count_lines, set_lease};
 use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
 use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
@@ -257,9 +257,11 @@ pub(super) fn keep_theirs(
     // The latest lines are nowhere else between the two calls.
     Tails::keep_rest_during(tails, (inode.id, &inode.magic_link()), &log, || {
         (&log).seek(io::SeekFrom::Start(judged.end))?;
-        (&log).read_to_end(&mut bytes)?;
+        let late_bytes = (&log).read_to_end(&mut bytes)?;
         log.set_len(judged.start)?;
-        (&log).write_all(&bytes)
+        (&log).write_all(&bytes)?;
+        let writes = 1 + usize::from(!bytes.is_empty()) + count_lines(&bytes[bytes.len() - late_bytes..]);
+        Ok((judged.start + bytes.len() as u64, writes))
     })?;
     write_once((&Anchor::private(&done)?, &done), inode, || Ok(Vec::new()))
 }

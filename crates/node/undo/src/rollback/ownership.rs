@@ -2,6 +2,7 @@
 //! Whichever it is, `tails` first copies out what would be destroyed without a receipt.
 
 use super::logs;
+use super::rests::Rests;
 use super::verdict::Verdict;
 use crate::attributes::{Attributes, Labels};
 use crate::identity::{FileId, Inode, Status};
@@ -36,6 +37,7 @@ struct Account {
     /// Its machine has [sent](Journal::seal_notes) all its notes after its end.
     is_sealed: bool,
     incarnation: Incarnation,
+    rests: Rests,
 }
 
 impl Account {
@@ -46,6 +48,15 @@ impl Account {
 
     fn is_open(&self) -> bool {
         self.sessions.last().is_some_and(|it| it.left.is_none())
+    }
+
+    /// Whether the process may have changed the file in ways of which a file server has no receipt.
+    fn is_busy(&self) -> bool {
+        self.is_open() && !self.rests.is_at_rest()
+    }
+
+    fn is_unwritten(&self) -> bool {
+        self.sessions.iter().all(|it| it.is_unwritten)
     }
 }
 
@@ -83,6 +94,8 @@ pub(crate) struct Ownership {
     has_lost_notes: bool,
     /// A lost machine takes with it the runs of the files that it had open.
     pub(crate) is_remote: bool,
+    /// All clients see the same size and time of an open file, once it has been flushed.
+    has_exact_stamps: bool,
 }
 
 impl Ownership {
@@ -101,6 +114,9 @@ impl Ownership {
             still_mounted: Mutex::default(),
             has_lost_notes: false,
             is_remote: journal.is_remote()?,
+            has_exact_stamps: Inode::open(&journal.directory.join("."))?
+                .map(|it| it.file_system.kind())
+                .is_some_and(|it| it.has_fresh_status && it.has_prompt_times),
         };
         for records in &past.epochs {
             this.power_cut_ns = this.power_cut_ns.or(journal.power_cut_ns(records.incarnation)?);
@@ -108,11 +124,15 @@ impl Ownership {
             this.mounts.insert(records.incarnation, mounts);
             let sealed =
                 if this.is_remote { journal.sealed_writers(records.incarnation)? } else { BTreeSet::new() };
+            let mut woken = BTreeMap::new();
             for (writer, notes) in records.notes(None)? {
                 this.has_lost_notes |= notes.is_empty();
                 let mut appended = BTreeSet::new();
                 for note in notes {
                     this.note_path(writer, &note, |file| past.successors.of(file, records.incarnation));
+                    if let Note::Woken { turn, found, .. } = note {
+                        woken.insert((writer, turn), found);
+                    }
                     let (Note::Session(Session { file, .. }) | Note::Run(Run { file, .. })) = note else {
                         continue;
                     };
@@ -122,7 +142,10 @@ impl Ownership {
                     account.is_sealed = sealed.contains(&writer);
                     account.has_all_runs = matches!(&note, Note::Run(run) if run.is_final);
                     match note {
-                        Note::Session(session) => account.sessions.push(session),
+                        Note::Session(session) => {
+                            account.rests.wake(Some(session.found));
+                            account.sessions.push(session);
+                        }
                         Note::Run(run) => {
                             account.has_met_other_writer |= !appended.insert(file);
                             account.runs.push(run);
@@ -130,6 +153,18 @@ impl Ownership {
                         _ => {}
                     }
                 }
+            }
+            let has_open = || this.accounts.values().flat_map(BTreeMap::values).any(Account::is_open);
+            for rest in if this.is_remote && (has_open() || !woken.is_empty()) {
+                records.rests()?
+            } else {
+                Vec::new()
+            } {
+                let accounts = this.accounts.get_mut(&past.successors.of(rest.file, records.incarnation));
+                let Some(account) = accounts.and_then(|it| it.get_mut(&rest.writer)) else { continue };
+                // One that it has only held open is as it was found.
+                account.rests.add(rest.left.or(account.sessions.last().map(|it| it.found)));
+                woken.get(&(rest.writer, rest.turn)).inspect(|found| account.rests.wake(**found));
             }
         }
         for file in
@@ -298,6 +333,28 @@ impl Ownership {
         self.accounts(file).any(Account::is_open)
     }
 
+    /// Whether each process has closed the file, or has let it [come to rest](crate::seals::resting) on a file server.
+    pub(super) fn is_at_rest(&self, file: FileId) -> bool {
+        let is_sealed = self.accounts(file).any(|it| !it.is_unwritten()) && self.is_remote;
+        !self.accounts(file).any(|it| it.is_busy() && !(is_sealed && it.is_unwritten()))
+    }
+
+    /// Whether the stamps of its rests show a write of somebody else's, if they can be believed.
+    pub(super) fn was_restamped_at_rest(
+        &self,
+        file: FileId,
+        original: Option<&Original>,
+        now: Status,
+    ) -> bool {
+        if !self.has_written(file) {
+            return false;
+        }
+        let is_sealed =
+            self.accounts(file).any(|it| it.rests.stamps().next().is_some()) && self.is_at_rest(file);
+        (is_sealed && !self.explains(file, original, now.into()))
+            || (self.has_one_writer(file) && self.accounts(file).any(|it| it.rests.was_disturbed()))
+    }
+
     /// Whether the file counts as the job's only because a power cut may have lost the notes that would tell.
     fn is_near_power_cut(&self, file: Status) -> bool {
         self.power_cut_ns.is_some_and(|it| is_near_power_cut(file, it))
@@ -322,22 +379,28 @@ impl Ownership {
     pub(super) fn was_restamped(&self, file: FileId, original: Option<&Original>, now: Status) -> bool {
         (!self.was_left_open(file) && !self.explains(file, original, now.into()))
             || self.has_interruption(file)
+            || (self.has_exact_stamps && self.was_restamped_at_rest(file, original, now))
     }
 
     pub(super) fn has_one_writer(&self, file: FileId) -> bool {
         self.accounts(file).count() == 1
     }
 
-    /// Whether the promises in the file's `receipts` speak for all that the job has done to it. Appends to a log make none, and on
-    /// FUSE two files may have had one identity.
-    pub(super) fn has_promised(&self, file: FileId, receipts: &Receipts) -> bool {
+    /// How much of the file a server has every receipt for: all of one that is at rest, and else what the `receipts` promise.
+    /// A client may not know where its appends have landed, and on FUSE two files may have had one identity.
+    pub(super) fn receipted_bytes(&self, file: FileId, receipts: &Receipts) -> u64 {
         let accounts = self.accounts.get(&file).into_iter().flatten();
-        let writers = accounts.filter(|it| it.1.sessions.iter().any(|it| !it.is_unwritten)).map(|it| *it.0);
-        self.is_remote
-            && !self.has_lost_notes
-            && (self.has_one_writer(file) || receipts.has_promises_of(writers))
-            && !self.sessions(file).any(|it| it.only_appends)
-            && self.first_modes(file).count() <= 1
+        let writers = accounts.filter(|it| !it.1.is_unwritten()).map(|it| *it.0);
+        let has_log_session = self.sessions(file).any(|it| it.only_appends);
+        if !self.is_remote || self.has_lost_notes || has_log_session || self.first_modes(file).count() > 1 {
+            0
+        } else if self.is_at_rest(file) {
+            if receipts.knows_all_places() { u64::MAX } else { 0 }
+        } else if self.has_one_writer(file) || receipts.has_promises_of(writers) {
+            receipts.sent_below()
+        } else {
+            0
+        }
     }
 
     /// Whether `read` has found a version that was written after one of the job's closes, and in none of its sessions.
@@ -407,7 +470,7 @@ impl Ownership {
     pub(super) fn was_cut_short(&self, file: FileId, path: &Path, receipts: &Receipts) -> io::Result<bool> {
         let opened = Inode::open(path)?.filter(|it| it.id == file && it.glance.is_regular());
         let Some(inode) = opened.filter(|_| self.was_changed(file)) else { return Ok(false) };
-        let (now, is_open) = (inode.status()?, self.was_left_open(file));
+        let (now, is_open) = (inode.status()?, !self.is_at_rest(file));
         let is_remote = inode.file_system.is_remote();
         if self.has_lost_notes || (is_remote && is_open) || self.power_cut_ns_of(path, now)?.is_some() {
             return Ok(false);
@@ -496,7 +559,7 @@ impl Ownership {
         if now.is_regular() && self.is_log(file) && (is_created || original.is_some()) {
             let at_cut = original.filter(|_| !is_created).map(|it| &it.attributes);
             let may_lack_bytes = has_lost_power
-                || (self.is_remote && self.was_left_open(file))
+                || (self.is_remote && !self.is_at_rest(file))
                 || at_cut.is_some_and(|it| it.modified == now.modified());
             let runs = Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs));
             let sizes = (at_cut.map_or(0, |it| it.size_bytes), now.size_bytes());
@@ -554,7 +617,8 @@ impl Ownership {
 
     /// Whether the file is as the job has left it. After a power cut of its disk alone, it may be older than that.
     fn explains(&self, file: FileId, original: Option<&Original>, now: Stamp) -> bool {
-        let mut stamps = self.sessions(file).filter_map(|it| it.left);
+        let rests = self.accounts(file).flat_map(|it| it.rests.stamps());
+        let mut stamps = self.sessions(file).filter_map(|it| it.left).chain(rests);
         let is_untouched = |it: &Original| {
             (it.attributes.size_bytes, it.attributes.modified.as_ns()) == (now.size_bytes, now.modified_ns)
         };
@@ -574,7 +638,9 @@ impl Ownership {
 
     /// Whether a process may have appended lines that its machine has not sent yet, and has not been seen to end.
     pub(super) fn may_have_cached_appends(&self, file: FileId) -> bool {
-        self.accounts(file).any(|it| it.is_open() && !it.has_all_runs && !it.is_sealed)
+        let is_flushed =
+            |it: &Account| it.has_all_runs && it.runs.last().is_none_or(|it| it.pending_bytes == 0);
+        self.accounts(file).any(|it| it.is_busy() && !is_flushed(it) && !it.is_sealed)
     }
 
     fn judge_log(&self, file: FileId, size_at_cut: u64, size_bytes: u64) -> Verdict {
@@ -591,7 +657,7 @@ impl Ownership {
             sure_below = pending.map(|it| it.range.end).fold(sure_below, u64::min);
             // With several writers, a client does not know where its lines have landed.
             let has_all_runs = account.has_all_runs || (account.is_sealed && self.has_one_writer(file));
-            if self.is_remote && account.is_open() && !has_all_runs {
+            if self.is_remote && account.is_busy() && !has_all_runs {
                 let found = account.sessions.last().map(|it| it.found.size_bytes);
                 let ends = account.runs.iter().map(|it| it.range.end).chain(found);
                 (sure_below, has_lost_runs) = (sure_below.min(ends.max().unwrap_or(0)), true);

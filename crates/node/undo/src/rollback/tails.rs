@@ -4,6 +4,7 @@
 //! or the receipt was lost with a machine's cache. So they cannot stay in the file. Zeros are taken for holes.
 
 mod alone;
+mod tripwire;
 
 use super::contents;
 use super::files::open_regardless;
@@ -34,6 +35,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tripwire::Tripwire;
+pub(super) use tripwire::count_lines;
 
 /// Unproved bytes that lie closer together than this go into one copy, with what is between them.
 const GAP_BYTES: u64 = 64 << 10;
@@ -139,19 +142,22 @@ impl Tails {
     }
 
     /// Keeps what has been written since [`keep`], and calls `rewrite`, which puts the new lines of `log` back. Their copies stay only if that is interrupted.
+    /// It returns the size that it has left, and how many writes it has made or found.
     pub(super) fn keep_rest_during(
         tails: Option<&Self>,
         file: (FileId, &Path),
         log: &File,
-        rewrite: impl FnOnce() -> io::Result<()>,
+        rewrite: impl FnOnce() -> io::Result<(u64, usize)>,
     ) -> io::Result<()> {
-        let Some(mut rest) = Rest::open(tails, file)? else { return rewrite().and_then(|()| log.sync_all()) };
+        let Some(mut rest) = Rest::open(tails, file)? else { return rewrite().and_then(|_| log.sync_all()) };
         rest.keep_edits(&(0..rest.end), true)?;
         let earlier = lock(&rest.copier.made).clone();
         let alone = rest.catch_up_alone(log)?;
-        rewrite()?;
+        let wire = rest.set_tripwire(&alone);
+        let (size_bytes, writes) = rewrite()?;
         drop(alone);
-        log.sync_all().and_then(|()| rest.copier.remove_all_but(earlier))
+        let checked = wire.map_or(Ok(()), |it| it.check(&rest.log, size_bytes, writes));
+        log.sync_all().and(checked).and_then(|()| rest.copier.remove_all_but(earlier))
     }
 
     /// Comes before the first `len_bytes` of a file are copied to its successor, which will lack any later edit.
@@ -237,9 +243,13 @@ impl<'a> Rest<'a> {
             data.remove(cut..u64::MAX);
             let alone = self.catch_up_alone(target)?;
             self.keep_edits(&(cut..self.end.max(cut)), true)?;
+            let (wire, end) = (self.set_tripwire(&alone), self.end);
             self.copy_more()?;
             target.set_len(cut)?;
             drop(alone);
+            // Each byte that has just been copied may have had a write of its own.
+            let checked = wire.map_or(Ok(()), |it| it.check(&self.log, cut, 1 + (self.end - end) as usize));
+            checked.or_else(|error| self.copier.sync().and(Err(error)))?;
             self.end = cut;
             if cut == size_bytes {
                 return self.copier.sync();
@@ -256,6 +266,11 @@ impl<'a> Rest<'a> {
         self.log = target.try_clone().inspect(|it| _ = disk::hide_reads(it))?;
         let alone = Alone::with(target, self.patience);
         self.catch_up().map(|()| alone)
+    }
+
+    fn set_tripwire(&self, alone: &Option<Alone>) -> Option<Tripwire<'a>> {
+        let is_due = alone.is_none() && (self.file.is_log || self.file.needs_lease);
+        is_due.then(|| Tripwire::set(&self.log, &self.file.path)).flatten()
     }
 
     /// False if the file has not grown.

@@ -33,6 +33,13 @@ pub(super) fn set(witness: BorrowedFd, name: &str, value: &[u8], flags: XattrFla
     }
 }
 
+pub(super) fn sync(witness: BorrowedFd, name: &str) -> io::Result<()> {
+    match rustix::fs::fgetxattr(witness, name, &mut [0u8; 0][..]) {
+        Err(Errno::OPNOTSUPP) => disk::sync(&file_of(witness, name)?),
+        _ => Ok(rustix::fs::fsync(witness)?),
+    }
+}
+
 /// Comes before the witness loses its name, which the next one may get at once.
 pub(super) fn remove_files(witness: BorrowedFd, names: &[&str]) -> io::Result<()> {
     if rustix::fs::fgetxattr(witness, names[0], &mut [0u8; 0][..]) != Err(Errno::OPNOTSUPP) {

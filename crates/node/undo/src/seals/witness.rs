@@ -9,6 +9,7 @@ use crate::disk;
 use crate::identity::{FileId, Status};
 use crate::recorder::output::{Kept, Output};
 use crate::records::random;
+use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
@@ -87,14 +88,14 @@ impl Witnesses {
         &self,
         output: &Output,
         (file, fd): (FileId, BorrowedFd<'a>),
-        (act, is_writing): (Act, bool),
+        (act, is_writing, lifted_before): (Act, bool, Epoch),
     ) -> io::Result<Option<InHand<'a>>> {
-        let at = (&output.journal, &output.records);
+        let (at, how) = ((&output.journal, &output.records), (act, lifted_before));
         let kept = self.shelf().kept.remove(&file);
         if let Some(mut witness) = kept.map(|it| Witness::new(it, file, Some(self))) {
             let is_alone = witness.try_lock(libc::F_WRLCK)?;
             match witness.seal()? {
-                Some(old) => return take_with((witness, is_alone.then_some(old)), at, fd, act).map(Some),
+                Some(old) => return take_with((witness, is_alone.then_some(old)), at, fd, how).map(Some),
                 None => witness.keep_no_more(),
             }
         }
@@ -114,7 +115,7 @@ impl Witnesses {
             },
         };
         let old = witness.try_alone()?;
-        take_with((witness, old), at, fd, act).map(Some)
+        take_with((witness, old), at, fd, how).map(Some)
     }
 }
 
@@ -226,6 +227,10 @@ impl Witness {
     pub(super) fn write(&self, seal: Seal) -> io::Result<()> {
         let flags = if self.is_on_pad { XattrFlags::REPLACE } else { XattrFlags::empty() };
         attribute::set(self.as_fd(), &self.attribute(), &seal.encode(), flags)
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        attribute::sync(self.as_fd(), &self.attribute())
     }
 
     /// For one who is alone. The witness at `path` becomes one that has only this `seal`, which says that the file is in hand.

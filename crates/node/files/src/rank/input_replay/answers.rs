@@ -4,8 +4,8 @@
 //! Any file may be a request, and so may a line in one. So nothing is guessed: each new version of another program's file counts,
 //! whether the rank finds it by a look, an open, a rename or a read.
 //!
-//! A script that has heard of a commit between the two has waited for it. A name is forgotten if the rank still goes
-//! on without a delivery there a whole interval later, as it does past a steering file.
+//! A script that has heard of a commit between the two has waited for it. No time excuses the second, since a script may be slow.
+//! Only under `--if-taken redo` is a name forgotten, if the rank still goes on without a delivery there a whole interval later.
 
 use super::super::process::{page, settings};
 use super::super::readers;
@@ -68,6 +68,11 @@ struct First {
 }
 
 impl Seen {
+    fn of(it: Version) -> Self {
+        let version = xxh3_64_with_seed(&it.modified_ns.to_le_bytes(), it.size_bytes) as u32 | 1;
+        Self { file: xxh3_64(&it.file.0.to_le_bytes()) as u16, version, gone_at: None, vain_rounds: 0 }
+    }
+
     fn unpack(word: u64) -> Self {
         let gone_at = (word & 1 != 0).then_some((word >> 8) as u8);
         Self {
@@ -121,9 +126,10 @@ impl First {
     }
 
     /// For a look that has found nothing new, after that cut. None if the name can be forgotten.
-    fn after_vain_look(self, puts: u8) -> Option<Self> {
+    fn after_vain_look(self, puts: u8, stops_if_taken: bool) -> Option<Self> {
         let vain_rounds = self.vain_rounds + u8::from(self.vain_rounds == 0 || puts != self.puts);
-        (vain_rounds <= VAIN_ROUNDS_MAX).then_some(Self { vain_rounds, puts, ..self })
+        let next = Self { vain_rounds: vain_rounds.min(VAIN_ROUNDS_MAX), puts, ..self };
+        (stops_if_taken || vain_rounds <= VAIN_ROUNDS_MAX).then_some(next)
     }
 
     /// Whether a further delivery may answer the same request. `has_heard` is None unless a script has ever asked for a commit.
@@ -204,6 +210,11 @@ pub(super) fn has_just_found(key: &Path) -> bool {
     seen.is_some_and(|it| it.version != 0 && it.gone_at.is_none())
 }
 
+/// Whether it has found that very `version`.
+pub(super) fn has_just_found_the_same(key: &Path, version: Version) -> bool {
+    has_just_found(key) && Seen::unpack(page().reads.counter(key).seen.load(SeqCst)) == Seen::of(version)
+}
+
 /// The program is shown this `version` at `name`, or no file. `key` is that of the counter which remembers it.
 pub(super) fn handle_finding(
     (name, key): (&Path, &Path),
@@ -218,12 +229,7 @@ pub(super) fn handle_finding(
         return Ok(());
     }
     let last = Seen::unpack(counter.seen.load(SeqCst));
-    let now = version.map_or(last.after_vain_look(puts), |it| Seen {
-        file: xxh3_64(&it.file.0.to_le_bytes()) as u16,
-        version: xxh3_64_with_seed(&it.modified_ns.to_le_bytes(), it.size_bytes) as u32 | 1,
-        gone_at: None,
-        vain_rounds: 0,
-    });
+    let now = version.map_or(last.after_vain_look(puts), Seen::of);
     // Another of the rank's processes may be dealing with the same finding.
     let is_ours = counter.seen.swap(now.pack(), SeqCst) == last.pack();
     let first = First::unpack(counter.first.load(SeqCst));
@@ -238,7 +244,9 @@ pub(super) fn handle_finding(
             })?;
         }
         (None, Some(first)) if page().epoch().0 >= first.epoch().0 + 2 => {
-            counter.first.store(first.after_vain_look(puts).map_or(0, First::pack), SeqCst);
+            counter
+                .first
+                .store(first.after_vain_look(puts, settings().stops_if_taken).map_or(0, First::pack), SeqCst);
         }
         _ => {}
     }
@@ -396,10 +404,13 @@ mod tests {
     }
 
     #[test]
-    fn a_name_is_forgotten_only_when_the_rank_has_gone_on_without_a_delivery() {
+    fn a_name_is_forgotten_only_with_the_users_leave_and_when_the_rank_has_gone_on_without_a_delivery() {
         for (puts, is_forgotten) in [([1, 1, 1, 1], false), ([1, 2, 2, 2], false), ([1, 1, 2, 3], true)] {
-            let look = |it: First, puts| First::unpack(it.after_vain_look(puts)?.pack());
-            assert_eq!(puts.into_iter().try_fold(First::default(), look).is_none(), is_forgotten, "{puts:?}");
+            for stops_if_taken in [false, true] {
+                let look = |it: First, puts| First::unpack(it.after_vain_look(puts, stops_if_taken)?.pack());
+                let kept = puts.into_iter().try_fold(First::default(), look);
+                assert_eq!(kept.is_none(), is_forgotten && !stops_if_taken, "{puts:?}");
+            }
         }
     }
 }

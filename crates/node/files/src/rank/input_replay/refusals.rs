@@ -9,10 +9,10 @@ use super::super::process::{page, settings};
 use super::super::{known, listings};
 use super::names::{is_software, resolve, shielded};
 use super::owners::{Owner, Owners};
-use super::{InputReplay, gaps, is_due, listed, may_have_lost, name_of, stamp, what_is_at, with};
+use super::{InputReplay, gaps, is_due, listed, may_have_lost, name_of, stamp, syncing, what_is_at, with};
 use crate::read_counts::{LISTINGS, REFUSALS};
 use cutline_undo::disk::parent;
-use cutline_undo::identity::{Inode, kernel_name};
+use cutline_undo::identity::{Inode, hash_path, kernel_name};
 use cutline_undo::reads::{Kept, Limit, Own, Read};
 use rustix::fd::{AsFd, AsRawFd, RawFd};
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
@@ -40,7 +40,7 @@ pub(in super::super) fn handle_directory_removal(from: RawFd, path: &CStr) -> is
         let (real, is_empty_now) = (kernel_name(borrow(fd))?, is_empty(&now));
         let key = real.join(LISTINGS);
         if !(is_due(&key) && with(|it| it.covering(&key))?.is_some()) {
-            // Only a failure needs a note. The program does not wait for its sync, since such failures are common.
+            // Only a failure needs a note.
             if !is_empty_now && let Some((domain, _)) = resolve(&real)? {
                 let listing = Read::without_file(&key, &real, page().reads.count(&key), Kept::Listing, &now);
                 let read = Read {
@@ -49,10 +49,18 @@ pub(in super::super) fn handle_directory_removal(from: RawFd, path: &CStr) -> is
                     is_during_cut: page().is_snapshot_open(),
                     ..listing
                 };
-                with(|it| {
+                let has_output = with(|it| {
                     it.follow_cut();
-                    it.append(domain, &read, (1, true, Limit::default()), &now)
+                    it.append(domain, &read, (1, true, Limit::default()), &now)?;
+                    io::Result::Ok(
+                        listed::names_in(&now).any(|inside| it.made.contains(&hash_path(&name.join(inside)))),
+                    )
                 })?;
+                // Such failures are common, and the rollback misses an output by itself.
+                match has_output {
+                    true => _ = page().reads.syncs(domain).ask_agent(),
+                    false => syncing::sync_unless_saving(domain)?,
+                }
             }
             with(|it| it.count_redone(&key));
             return Ok(0);
@@ -122,8 +130,7 @@ impl InputReplay {
             hash.map_or(u64::MAX, |it| it as u64),
         );
         self.note_name(&key, version, &[], || Ok(resolve(path)?.map(describe)))?;
-        // No gap covers this kind of note.
-        noted_in.filter(|it| page().reads.syncs(*it).may_sync_singly()).map_or(Ok(()), |it| self.sync(it))
+        noted_in.map_or(Ok(()), syncing::sync_unless_saving)
     }
 
     fn check_refusal(&mut self, path: &Path) -> io::Result<()> {

@@ -21,6 +21,7 @@ use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 const PLACES: [&str; 4] = ["/etc/", "/usr/lib", "/lib/", "/lib64/"];
 /// What describes the machine, its users or its language. A machine that starts writes many of these anew.
@@ -144,6 +145,11 @@ impl InputReplay {
                 Err(error) if number > 0 && operation::is_full(&error) => return Ok(()),
                 appended => appended?,
             };
+            // Each child meets the same libraries again, and the first note of a version stands for all.
+            let (counter, noted) = (page().reads.counter(&key), self.epoch.0.wrapping_add(now.changed_ns()));
+            if !counter.is_own() || counter.seen.swap(noted, SeqCst) != noted {
+                page().reads.syncs(domain).owe();
+            }
             self.noted.insert(key.clone(), (stamp(now), None));
             self.count_redone(&key);
         }

@@ -41,8 +41,10 @@ pub(in super::super) fn check_edits() {
 
 /// Before the lost work's version of `name` is handed out in the place of another.
 pub(super) fn check_context(name: &Path, lost: &Lost) -> io::Result<()> {
-    let read = &lost.entry.read;
-    if page().reads.count(name) == read.first && (read.context != context() || is_out_of_order(lost)?) {
+    let (Entry { read, numbers, .. }, number) = (&lost.entry, page().reads.count(name));
+    // If any open of this version comes out of order, so does the last.
+    let is_judged = number == read.first || number + 1 == numbers.end;
+    if (number == read.first && read.context != context()) || (is_judged && is_out_of_order(lost)?) {
         page().reads.note_astray(name);
         are_turns_taken(lost)?.then(|| stop(name));
     }
@@ -107,10 +109,10 @@ fn version(read: &Read) -> (FileId, u64, u64) {
     (read.file, read.size_bytes, read.modified_ns)
 }
 
-/// Whether another rank has read the path too, or has missed it only this time, and yet has shared no version of it with this
-/// one in the lost work, as it would with a steering file.
+/// Whether another rank has read the path too, or has missed it only this time, and yet has not read the same versions as this
+/// one in the lost work, as it would of a steering file.
 fn are_turns_taken(lost: &Lost) -> io::Result<bool> {
-    let (mut readers, mut others, mut lookers) =
+    let (mut versions, mut others, mut lookers) =
         (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new(), BTreeSet::new());
     lost.journal.any_use_of(&lost.entry.read, |rank, incarnation, Entry { read, .. }| {
         let is_later = incarnation > lost.incarnation;
@@ -120,13 +122,11 @@ fn are_turns_taken(lost: &Lost) -> io::Result<bool> {
             lookers.insert(rank);
         }
         if read.is_file() && incarnation == lost.incarnation {
-            readers.entry(version(read)).or_default().insert(rank);
+            versions.entry(rank).or_default().insert(version(read));
         }
         false
     })?;
-    let team =
-        BTreeSet::from_iter(readers.into_values().filter(|it| it.contains(&settings().rank)).flatten());
-    Ok(others.iter().any(|it| *it != settings().rank && !team.contains(it)))
+    Ok(others.iter().any(|it| *it != settings().rank && versions.get(it) != versions.get(&settings().rank)))
 }
 
 impl InputReplay {

@@ -26,12 +26,15 @@ const WAIT_NS_MAX: u64 = SECOND_NS + 2 * LAG_NS;
 const SKEW_NS_MAX: u64 = 300 * SECOND_NS;
 const NAP_NS: u64 = SECOND_NS / 100;
 
+/// A cut makes the wait begin again, so often at most.
+const WAITS_MAX: usize = 5;
+
 /// A file that was written again during the wait, so that its stamps prove nothing.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Restless {
-    InPlace,
-    /// It may be a feed that only grows.
-    Otherwise,
+    ByAnotherProgram,
+    /// Around a cut, the writer may be a rank of which no record tells.
+    DuringCut,
 }
 
 /// How long a file whose time of change is `changed_ns` can still be edited without getting another.
@@ -51,6 +54,11 @@ fn may_be_current(changed_ns: u64, now_ns: u64, outlasted_ns: u64) -> bool {
 /// Comes after an open for reading, and before its note. It sleeps without a shield, so that snapshots go on.
 /// It gives up on a file that is written in every second, and then says how.
 pub(super) fn wait_for_next(fd: RawFd) -> Option<Restless> {
+    let is_decided = |it: &Option<Restless>| *it != Some(Restless::DuringCut);
+    (0..WAITS_MAX).map(|_| wait_once(fd)).find(is_decided).unwrap_or(Some(Restless::DuringCut))
+}
+
+fn wait_once(fd: RawFd) -> Option<Restless> {
     static OUTLASTED_NS: AtomicU64 = AtomicU64::new(0);
     let (first, last) = (OnceCell::new(), Cell::new(None));
     let is_unsettled = || {
@@ -71,9 +79,8 @@ pub(super) fn wait_for_next(fd: RawFd) -> Option<Restless> {
         if monotonic_ns() >= *end_ns.get_or_insert_with(|| monotonic_ns() + WAIT_NS_MAX) {
             let ((then, first_epoch, was_cutting), (now, epoch)) = (*first.get()?, last.get()?);
             OUTLASTED_NS.fetch_max(then.changed_ns(), SeqCst);
-            // Around a cut, the writer may be a rank of which no record tells.
-            let is_edit = now.size_bytes() == then.size_bytes() && epoch == first_epoch && !was_cutting;
-            let restless = if is_edit { Restless::InPlace } else { Restless::Otherwise };
+            let has_met_cut = epoch != first_epoch || was_cutting;
+            let restless = if has_met_cut { Restless::DuringCut } else { Restless::ByAnotherProgram };
             return (now.modified_ns() != then.modified_ns()).then_some(restless);
         }
         nap_ns(NAP_NS);
