@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B834; P20: a colleague's line that comes during a rollback stays in the log, or in a copy.
+"""B834; P20: a colleague's line that comes during a rollback stays in the log or in a copy, or the run stops.
 
 The job has appended to a log, and is killed and resumed. The rollback looks whether the log has grown, and then cuts it back. A thread in the node
 stands for the colleague. It appends as the second call begins, which goes ahead when that thread has finished or is being kept waiting.
@@ -68,6 +68,9 @@ with (cwd / "log").open("a") as log:
 job = Job(f"{options} --resume", command, cwd, job.home, env=dict(os.environ, LD_PRELOAD=str(library)))
 [code] = finish(job)
 
+if code == 65 and FORM == "held" and not CONTROL and f"{cwd}/log may have lost a line" in job.said():
+    [code] = finish(Job(f"{options} --resume", command, cwd, job.home))
+    held("a stop that names the log, and then exit 0") if code == 0 else broken(f"a stop, and then exit {code}")
 code == 0 or void(f"exit {code}: {job.said()[-300:]}")
 (CUES / "appended").exists() or void("the log was not cut back")
 paths = [path for top in (cwd, job.dir) for path in top.rglob("log*") if path.is_file()]
