@@ -95,6 +95,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
 | [pruning](pruning.md) | Which repairs and guesses about scripts could go once there were seals and `--beside`, and why the rest has to stay |
 | [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
+| [files-at-rest](files-at-rest.md) | Seals on file servers and other disks, and the notes that a power cut could take |
 | [own-disks](own-disks.md) | The same rule on a machine's own disk, and on a spare |
 | [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |
 | [what-a-file-system-promises](what-a-file-system-promises.md) | What to sync on Lustre, GPFS and other file servers |
@@ -681,7 +682,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1600](bugs/bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |
 | [B1601](bugs/bug-1601-due-timer-is-saved-as-off.md) | A `timerfd` that was just due was saved as switched off | fixed |
 | [B1602](bugs/bug-1602-thawed-node-damages-the-originals.md) | A node that thaws damages the list of originals | fixed |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
@@ -821,6 +822,10 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2783](bugs/bug-2783-ended-block-forgets-its-files.md) | A block that ended soon after a restore hid a script's taking of its files | fixed |
+| [B2207](bugs/bug-2207-lagging-gpfs.md) | An input on a GPFS whose times lag only got a warning | fixed |
+| [B2831](bugs/bug-2831-edit-of-a-log-is-seen-early.md) | On FUSE, redone work read a script's edit of its log too early | fixed |
+| [B2832](bugs/bug-2832-redone-chmod.md) | On a file server, a redone `chmod` undid a script's | fixed |
+| [B3000](bugs/bug-3000-closed-file-with-two-writers.md) | On FUSE, a rollback undid an edit of a closed file with two writers | fixed |
 | [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | fixed |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |

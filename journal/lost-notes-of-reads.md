@@ -63,6 +63,8 @@ Hiding the flag up to the limit was considered and not built: a model that ends 
 
 ## What a power cut can hide
 
+The syncs of the last table have since been [paid for](files-at-rest.md#what-is-unknown), except during a snapshot.
+
 This is the one argument for what is left of B21, B1183 and B1613 after a power cut. Take a use whose note is not on the disk when the power fails, and these two histories.
 
 | | Before the cut of power | Afterwards | The job must |

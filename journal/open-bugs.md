@@ -12,9 +12,9 @@ It goes strictly by what the bug's page shows:
 | [B3](bugs/bug-003-model-writes-into-converted-file.md) | not reached | On a file server, lines from a log's first race on. [Two histories](seals.md#two-histories) shows that a job alone leaves the same bytes, unless appends take turns. Locally, a raced `pwrite` whose bytes came twice. |
 | [B4](bugs/bug-004-marker-comes-twice.md) | **tried and failed** | A name that is used again around a cut. Two attempts missed it, the second for a reason that was not traced. |
 | [B11](bugs/bug-011-job-walks-into-its-journal.md) | not reached | Argued only: the removal could be pretended, at a price. |
-| [B18](bugs/bug-018-colleagues-lines.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A synced receipt would take a line from 0.1 ms to 3.1 ms. |
+| [B18](bugs/bug-018-colleagues-lines.md) | not reached | Every line is now announced, and other appends are [sealed at rest](files-at-rest.md). What is left is a buffered stream's last two seconds, and the time of a snapshot. Only a sync before each write would close it. |
 | [B20](bugs/bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | **tried and failed** | Hashing whole messages slowed every run, so only the first KiB is hashed. Farms that share inputs are only argued. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) covers lost notes. On a full disk, a child's repeated note of a system file is skipped. |
+| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | **tried and failed** | Hashing whole messages slowed every run, so only the first KiB is hashed. A stop at every input that two ranks have read [did not close its case](files-at-rest.md#what-is-unknown). Only the first note of a system file in an interval is synced. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
 | [B52](bugs/bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
@@ -29,7 +29,7 @@ It goes strictly by what the bug's page shows:
 | [B96](bugs/bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
 | [B100](bugs/bug-100-returning-nfs-client.md) | **tried and failed** | A late creation. A hidden directory was tried by a script, and breaks `mkdir` locks, group inheritance and `rmdir`. The page argues that no design can fence it. |
 | [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | The root disk and a container's are not refused. A sync before each change survived one power cut, but in a script's trial each form of it waited over 100 ms beside a snapshot's writes, at worst 1.4 s. None was merged. |
-| [B138](bugs/bug-138-answer-to-a-repeated-request.md) | **shown impossible** | No call says which request a file answers, so a second answer and a second delivery leave the same traces. A script of `--beside` does not meet it. |
+| [B138](bugs/bug-138-answer-to-a-repeated-request.md) | not reached | Time no longer excuses a second answer. Another script's `confirm` still does, since no call says which script has asked, and that is the documented cure. |
 | [B139](bugs/bug-139-rmtree-across-a-cut.md) | not reached | What the inventory lacks, and a spare with other mount points. To know every number, a snapshot would have to list the whole disk. |
 | [B420](bugs/bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |
 | [B422](bugs/bug-422-launcher-is-lost.md) | not reached | No fix has been tried. It would be a new feature. |
@@ -45,7 +45,7 @@ It goes strictly by what the bug's page shows:
 | [B765](bugs/bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bugs/bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
 | [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | not reached | The known wrong results now stop the run. A waiting delivery can still stop it needlessly. |
-| [B834](bugs/bug-834-lines-during-a-rollback.md) | **tried and failed** | A collapse in the place of the truncation was tried by a script, and shows readers padding. |
+| [B834](bugs/bug-834-lines-during-a-rollback.md) | not reached | A line from this machine now stops the run. The kernel reports no write of another client's. |
 | [B846](bugs/bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
 | [B971](bugs/bug-971-cluster-killed-at-its-end.md) | not reached | Partly fixed. Its page has the rest. |
 | [B972](bugs/bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
@@ -56,13 +56,13 @@ It goes strictly by what the bug's page shows:
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
 | [B1010](polls-and-the-pause.md) | not reached | Partly fixed. Rare polls, listings and a steering file that exists are left. |
-| [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, narrow the rest; neither has run on NFS. |
+| [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. Files on a server are now [sealed at rest](files-at-rest.md). [Two histories](seals.md#two-histories) covers stores, and the last two seconds of a burst. |
 | [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |
 | [B1130](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | **tried and failed** | A write to a file that is linked across the edge of `$TMPDIR` ends the job with 2. One rough attempt failed. |
 | [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | More than 512 notes without room, or a file system that cannot set blocks aside. No reserve holds any number. |
 | [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | not reached | `$TMPDIR` after a new command, and paths that were brought back. Argued only: a job script that stages again acts just like an outsider. |
-| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | **tried and failed** | Notes that a power cut has taken. Syncing them cost too many syncs. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) has the rest. |
+| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | not reached | The notes are now synced, except during a snapshot, where the wait would be a part of its pause. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
 | [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but [one gap](the-ranks-side.md) was still 187 ms. |
@@ -72,13 +72,12 @@ It goes strictly by what the bug's page shows:
 | [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | **tried and failed** | As for B1130. |
 | [B1511](bugs/bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | A replacement after the rollback, on a file server or beyond 128 inputs. Argued only: a hard link would break `gzip`. |
-| [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | A large file that also grows, an edit during a cut, and clocks that lag by over five minutes or differ between editors. Argued only. |
+| [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | An edit that is undone within its second, and clocks that lag by over five minutes or differ between editors. Only a stop at every restless input would close the first. |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | not reached | Two processes that change the directory, a file server, and a power cut. A `stat` after each change would only narrow it. |
-| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | **tried and failed** | Writing the last count through to the disk cost more than one sync a step, and was taken out. |
+| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | not reached | Likewise for the count of synced notes. |
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | On a file server, another client's edit of mapped bytes, and an append after a log's first race. [Two histories](seals.md#two-histories) has the argument. |
-| [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A sync for each receipt would take a small write from 19 µs to 638 µs. |
+| [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | Seals on other disks [now last](files-at-rest.md), from a file's rest until the next snapshot begins. The rest takes a sync for each write, or one in a snapshot's pause. |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | not reached | A file that the holder has made since the last snapshot, or that an outsider has removed. |
 | [B1789](bugs/bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
@@ -92,9 +91,6 @@ It goes strictly by what the bug's page shows:
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
 | B2830 | not reached | Each taking during a rollback counts as a failed restore, and sixteen of those stop the run. The same script did not stop 6651ccef. It has no case in `tests/known-issues`. |
-| B2831 | not reached | Its case is in `tests/known-issues/open`. |
-| B2832 | not reached | Likewise. |
-| [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
 | [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reproduced | Cutline's own reads are mended. Twelve protected runs of XIOS and two of a small program on NFS were right, which proves no cure. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
@@ -115,6 +111,6 @@ It goes strictly by what the bug's page shows:
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
 | B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3373, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
 | B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
-| B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524, B3544, B3546, B3548, B3564 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
+| B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524, B3544, B3546, B3548, B3564 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
 | B3136, B3223, B3224, B3227, B3228, B3231, B3280, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
 | B3001, B3002, B3024, B3363, B3364, B3473 | not reached | No fix has been built, and the project has no case for them yet. |

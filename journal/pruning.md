@@ -18,7 +18,7 @@ The doubt begins with a restore that has undone output, and ends four snapshots 
 |---|---|
 | A script has heard of a commit between the two | That is what `confirm` is for. It does not count if the rank had waited for the first after a request that was not committed. |
 | Redone work is shown what the lost work has found | That was judged when it was first found. |
-| The rank has gone on past the name, from the second cut after the first delivery on | It is a steering file. This is what remains of B138. |
+| The rank has gone on past the name, from the second cut after the first delivery on | It is a steering file. This now holds only under `--if-taken redo`. |
 | `--if-taken redo`, unless a script has taken a file and the same bytes come again | It is the cure. |
 
 It closes two of [B138](bugs/bug-138-answer-to-a-repeated-request.md)'s three remaining kinds in whole or in part, the needless stop B1731, and the race for the message, B2566.

@@ -1,5 +1,7 @@
 # Seals: one rule for a script that changes the job's files
 
+Seals on file servers and on other disks came later, and are in [files at rest](files-at-rest.md).
+
 ## The problem
 A rollback undoes the job's changes, and the job makes them again. If a script has changed one of those files too, the rollback can undo its change, or the
 redone work can see it too early. Four rounds of special checks had left 47 of the 1,597 recorded cases of `tests/generated/product.py` with a wrong result

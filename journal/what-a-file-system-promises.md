@@ -40,5 +40,5 @@ The test's mock answers that request as Lustre's source does.
 ## What is left
 - Nothing here has run on Lustre or GPFS, and the cost was not timed. It is some syncs for each first change of a name or a file in an epoch, and one for each close of an output.
 - A file system that ignores `fsync` cannot be helped.
-- A new job is refused if `mmlsfs` says `-E no` of a GPFS that its command works in or names (`run/lagging_times.rs`). Every other mounted GPFS is asked too, and gets a warning if it lags or gives no answer. The form of that answer is from memory of IBM's manual, and has met no real GPFS.
+- A new job is refused if `mmlsfs` says `-E no` of a GPFS that its command works in or names (`run/lagging_times.rs`). On any other that lags, it is [refused at its first input](bugs/bug-2207-lagging-gpfs.md), and one that gives no answer gets a warning. The form of that answer is from memory of IBM's manual, and has met no real GPFS.
 - Where times lag and the job is not refused, an edit that keeps the size is still missed in an input that is too large to hash, or that is read through a descriptor which was open already. That is what is left of B1611, with a longer tick.

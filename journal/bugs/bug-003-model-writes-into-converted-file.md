@@ -62,3 +62,5 @@ On a local disk, an append by `pwrite` that has raced with another program's doe
 Since [B1030](bug-1030-correction-in-place.md) an edit that is found stops the run. Under `--if-taken redo`, a script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
+
+**The case** for one of the kinds that are left is `open/b003_edit_of_a_log_after_its_writers_have_raced.py`. It is expected to fail.

@@ -53,3 +53,5 @@ The note now holds the number of the newest commit of which a script has heard, 
 A list that is folded keeps those files in an entry of their own. A script that asks all the time still excuses one beside it that does not, since no removal says who has made it.
 
 It costs one sync for each commit that a script hears of, and a snapshot again looks at the outputs that no script has been told of. The test is `a_question_excuses_only_the_files_that_its_commit_had_and_that_have_stayed_so`.
+
+**The case** for one of the kinds that are left is `open/b004_one_scripts_question_vouches_for_another.py`. It is expected to fail.

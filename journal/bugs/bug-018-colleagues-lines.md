@@ -39,3 +39,6 @@ On a file server an ordinary loss may bring such a warning and a small file for 
 Since [receipts](../receipts.md), a named copy always has those lines, and outlives the node. None of this has been run on real NFS.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
+
+**Since then,** the server is told of every line before it gets it, and a log is [sealed when it comes to rest](../files-at-rest.md). So the case of the first point holds, and is now in `fixed/`, and a seal lasts on
+other disks too. What is left are appends that end no line, for two seconds, and bursts during a snapshot (`open/b018_line_comes_right_after_a_buffered_stream.py`).

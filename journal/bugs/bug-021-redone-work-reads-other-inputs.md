@@ -119,3 +119,8 @@ A machine that has started since the lost open is excused for what it has writte
 The tests are the table in `system_files.rs` and `a_file_of_the_operating_systems_with_a_new_time_stops_redone_work_only_if_its_bytes_differ`.
 
 **Wider on a full disk (84c976ae).** Each child notes the C library anew, so a job that wrote nothing waited for room for good. A child's repeated note of a system file is now skipped while the journal's disk is full. A change of that file just then can go unseen.
+
+**A system file's note** is now synced by the agent, and by the rank before it next changes a file (`fixed/b021_power_cut_takes_the_note_of_a_system_file.py`). That holds for a rank's first open of each version in an interval.
+
+**Workers that have shared a version** count as taking turns unless they have read all the same ones, and a version's last open is checked for its order as well as its first (`fixed/b021_farm_whose_workers_have_shared_a_version.py`).
+Tasks that differ only after the first KiB are left (`open/b021_farms_tasks_differ_only_late_in_their_messages.py`).

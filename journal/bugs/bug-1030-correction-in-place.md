@@ -43,3 +43,6 @@ for about 20 ms, and new files are watched too. A private mapping counts as a us
 - A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).
 
 **Tests.** `crates/node/files/tests/taken/changes.rs`, and the four forms of `b1030_script_corrects_a_file_that_is_read_back.py`.
+
+**Since then,** an open file on a server is [sealed when it comes to rest](../files-at-rest.md), so the second point is left only for a node that is lost while it is writing that file
+(`open/b1030_edit_comes_before_the_file_is_at_rest.py`). The tests are in `files/tests/taken/rests.rs`, and `fixed/b1030_edit_of_a_history_file_on_a_server_is_undone.py`.

@@ -28,3 +28,5 @@ If the agent brings files back there, each log gets their paths (`brought`). Onl
 The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.
+
+**The case** for one of the kinds that are left is `open/b1180_old_output_in_tmpdir_is_missed_early.py`. It is expected to fail.

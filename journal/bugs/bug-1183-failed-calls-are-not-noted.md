@@ -40,3 +40,6 @@ Only a read-only mount has a test. One with a sticky directory ended in the roll
 It now leaves a file that it may not write, if the job has no record of a write or the bytes are the same (`a_failed_removal_of_another_users_file_does_not_fail_the_rollback`).
 
 **What stays** is a note that a power cut has taken: see [the argument on power cuts](../lost-notes-of-reads.md#what-a-power-cut-can-hide).
+
+**Since then,** a refusal and a failed removal of a directory are synced before the call returns (`fixed/b1183_power_cut_takes_the_note_of_a_failed_rmdir.py`). The agent does it within 50 ms instead if
+the directory holds a name that the process has made, or during a snapshot (`open/b1183_power_cut_during_a_snapshot_takes_a_note.py`). See [what is unknown](../files-at-rest.md#what-is-unknown).

@@ -76,3 +76,6 @@ In each row, history 1 is: the script answers the lost request and then the repe
 no call says which script has asked, or which request a file answers. No sync or note would part them. Only a script that is inside the snapshot does, because its first answer is then rolled back with the request.
 
 **Since then,** [one rule](../pruning.md) has replaced these guesses. It closes the third row, and leaves of the second only an answer that comes two cuts late.
+
+**A late answer** now stops the run too, since a name is no longer forgotten unless the job has `--if-taken redo` (`fixed/b138_second_answer_comes_many_snapshots_later.py`). The price is that a steering file stops the run
+at its next change, however late, once it has been changed within four snapshots of redone work. Only the first row is left (`open/b138_another_script_confirms_between_two_answers.py`).

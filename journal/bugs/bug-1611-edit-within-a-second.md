@@ -26,3 +26,6 @@ And an edit that is undone again between an open and its close, within one secon
 
 **Clocks that differ.** A process now waits for a whole second by its own clock when it first meets a time that is less than five minutes old and later than all that it has waited for.
 That costs 1.1 s for each newer time, where it used to cost only the rest of that second. It does not cover a clock that lags by more, or two editors whose clocks differ. Only the rule has a test; no job has run beside such a clock.
+
+**A large file that also grows** during the wait now matches no file in redone work either, and a cut makes the wait begin again, up to five times (`fixed/b1611_large_input_grows_and_is_edited.py`).
+So a loss stops a job that has opened a large feed which grows in every second. The edit that is undone again has a case too, `open/b1611_edit_is_undone_within_its_second.py`.

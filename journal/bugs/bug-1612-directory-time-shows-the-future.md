@@ -30,3 +30,5 @@ has changed names there, the time moves between two looks with the same count ex
 **What stays** is a directory that two of the job's processes change. In one history a script makes and removes a name there between two looks of rank 0, and rank 1 makes its file just before the first. In the other there is no script, and rank 1 makes its file between them.
 The looks' notes and rank 1's record are the same, but for a time that no record has. The first needs the move again, and in the second that would announce a file which is not there yet. A `stat` of the directory after each change would part them, unless both
 fall into one tick of the clock or the script comes between the two calls. That is one more call for each creation, removal and rename; it was counted and not timed. After a power cut or on a file server, the notes that would name a second process may be missing, so every directory is such a one.
+
+**The case** for one of the kinds that are left is `open/b1612_two_ranks_and_a_script_change_one_directory.py`. It is expected to fail.

@@ -29,3 +29,6 @@ at a file that another program has made or written since the snapshot (`a_power_
 the damaged entry was the only trace of the path, and a time of change does not do, since a power cut can take the notes of our own pins.
 
 That this cannot be closed without the second sync is shown in [the argument on power cuts](../lost-notes-of-reads.md#what-a-power-cut-can-hide).
+
+**The second sync is back,** for a note that has found somebody else's file under a name that the process has not made (`fixed/b1613_damaged_last_note_hides_a_removal.py`). During a snapshot the agent makes it,
+and a power cut can come first: that is the form `damaged` of `open/b1183_power_cut_during_a_snapshot_takes_a_note.py`. See [what is unknown](../files-at-rest.md#what-is-unknown).

@@ -24,3 +24,5 @@ On a file server the guard goes by the notes of each close, the receipts and a h
 On a file server, a guarded log must have no bytes without a receipt before its writers' first race (`Rule::OwnLog`). An append after that race is still missed, since the job's own lines then lie where no receipt says (B3).
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.
+
+**The case** for one of the kinds that are left is `open/b1668_another_client_edits_mapped_bytes.py`. It is expected to fail.

@@ -34,3 +34,6 @@ and on other file systems than ext4 and XFS, where no order between a seal and i
 Its loss then breaks the seal. The case is `fixed/b1669_read_only_mode_is_undone_after_a_power_cut.py`.
 
 **Tests.** `nor_does_a_power_cut_that_takes_the_notes_of_the_writes`, `a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut`, and the generated cases with `power`.
+
+**Other disks.** A seal there is now [synced when its file is closed or comes to rest](../files-at-rest.md), and withdrawn before the next call. The cases are `fixed/b1669_edit_before_a_power_cut_is_undone_on_another_disk.py`
+and `fixed/b1669_seal_lasts_on_another_disk.py`. An edit is still missed before that rest (`open/b1669_edit_comes_before_the_file_is_at_rest.py`), or if a snapshot has begun since and has not been committed.

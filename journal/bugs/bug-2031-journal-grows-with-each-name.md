@@ -49,3 +49,5 @@ The list still grows, by some tens of bytes for each name, after a gap in a rank
 | A smaller `new-names` | Nothing tells how long a backup takes, so no entry is provably useless. |
 
 **Tests,** in `redone_uses.rs`. Four hold that a late look stops the run or finds the same, from `the_doubt_outlasts_commits_for_a_thread_that_may_have_taken_that_work_over` on.
+
+`a_new_look_of_the_thread_that_is_past_the_lost_work_finds_what_is_there` holds that a new look goes on, so that a build which always stops would not pass those four.

@@ -36,3 +36,7 @@ A stop whenever no lease can be had would end every restore of two jobs that kee
 | Collapse, on tmpfs | `EOPNOTSUPP` | |
 
 So it trades a rare lost line for bytes that nobody has logged. Every `tail -f` would be exposed to those, since a viewer also keeps the lease away, and a death before the collapse would leave them in the log. It was not taken.
+
+**The stop on that report** has now been built (`rollback/tails/tripwire.rs`). Without a lease, the rollback counts the writes that `inotify` reports from its last look on. If there are more than its own and the lines that it can
+account for, the run stops with 65 and names the log. The line does not come back, and the same command then goes on. The form `held` accepts that stop, for which it used to be void.
+A colleague who builds one line from several writes in that instant causes a needless stop. Another client's write raises no report, and is still lost; no case shows that.

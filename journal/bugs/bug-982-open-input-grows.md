@@ -66,3 +66,5 @@ under its own name, which has to go on. Both leave the same bytes, size and time
 **The two histories.** In one, a script edits a mapped input, puts the bytes and the time back, and the file then gets a new mode, name or pin. In the other only that last step happens: a delivery's `chmod`, a package manager's link, or the job's own rename or pin.
 The last step overwrites the time of change, so the inode and its bytes are the same in both, and a read through a mapping makes no call. Both attempts to stop there failed on the second history: B1952's `chmod` ended with 65, and so did two tests of mpi4py.
 Only a private copy of each mapped input would part them, at the cost of its whole size for each job.
+
+**The case** for one of the kinds that are left is `open/b982_mapped_input_is_put_back_and_linked.py`. It is expected to fail.

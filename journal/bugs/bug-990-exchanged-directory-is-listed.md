@@ -72,3 +72,5 @@ The test is `a_scripts_change_in_a_directory_that_is_moved_in_early_does_not_pas
 that are excluded or that the job changes too. Going by the time of the cut was not built: it would hide a delivery that had been staged in D before the lost look.
 
 The other two were not built. The nearest measured cost is that of a sync for each look, [6.8 s for 2,000 against 0.34 s](../lost-notes-of-reads.md#the-options).
+
+**The case** for one of the kinds that are left is `open/b990_name_that_the_job_has_used_passes_for_its_own.py`. It is expected to fail.
