@@ -3,10 +3,13 @@
 //! Such a file is not rolled back, so after a restore it has the lines of the lost work. A process of the job that reads it gets a
 //! *view* instead: a file that its agent fills from the ranks' logs, and that is saved with the block.
 
-use cutline_undo::identity::{RawPath, Status};
+use cutline_undo::identity::{RawPath, Status, hash_path};
 use serde::{Deserialize, Serialize};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
+
+const WRITER_MARK: char = '+';
 
 /// For one block on one machine.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,8 +60,43 @@ impl OutputViews {
 
     /// The name of the view that lies at `path`.
     pub(crate) fn view_at<'a>(&self, path: &'a Path) -> Option<&'a str> {
+        self.name_at(path)?.split(WRITER_MARK).next()
+    }
+
+    fn name_at<'a>(&self, path: &'a Path) -> Option<&'a str> {
         path.file_name()?.to_str().filter(|_| path.parent() == Some(&self.directory))
     }
+
+    /// A second name for the `view`, by which it is opened for a program that may yet write to the `file`.
+    pub(crate) fn link_for_writer(&self, view: &str, file: &Path) -> io::Result<PathBuf> {
+        self.link(view, &format!("{view}{WRITER_MARK}{}", tag_of(file)))
+    }
+
+    fn link(&self, view: &str, name: &str) -> io::Result<PathBuf> {
+        let path = self.directory.join(name);
+        match std::fs::hard_link(self.directory.join(view), &path) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(path),
+        }
+    }
+
+    /// Where the view is now that lay at `path` among the `former` ones.
+    pub(crate) fn relocate(&self, former: &Self, path: &Path) -> Option<io::Result<PathBuf>> {
+        let (view, name) = former.view_at(path).zip(former.name_at(path))?;
+        Some(if view == name { Ok(self.directory.join(view)) } else { self.link(view, name) })
+    }
+
+    /// The file that the program has meant, if `path` is from [`Self::link_for_writer`].
+    pub(crate) fn file_of_writer(&self, path: &Path) -> Option<PathBuf> {
+        let (view, tag) = self.name_at(path)?.split_once(WRITER_MARK)?;
+        let printed = self.files.iter().find(|it| it.view == view && tag_of(&it.path) == tag);
+        printed.map(|it| it.path.to_path_buf()).or_else(|| Some(self.file_of(view)?.0))
+    }
+}
+
+/// Tells the files of one view apart, as behind `tee` in a batch job.
+fn tag_of(file: &Path) -> String {
+    format!("{:016x}", hash_path(file.file_name().unwrap_or_default().as_ref()))
 }
 
 /// For the view of a file of `--output-filename`: the rank, and whether the stream is its standard error.

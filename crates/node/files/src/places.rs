@@ -491,7 +491,7 @@ impl Layout {
         rule.map_or(medium == Medium::Network, |rule| rule == Rule::Shared)
     }
 
-    fn is_shared_directory(&self, path: &Path) -> bool {
+    pub(crate) fn is_shared_directory(&self, path: &Path) -> bool {
         medium_at(nearest_existing(path)).is_ok_and(|medium| self.is_shared(path, medium))
     }
 

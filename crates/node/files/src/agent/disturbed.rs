@@ -41,7 +41,7 @@ fn write_note_below(disk: &Disk, note: &Path, paths: &impl serde::Serialize) -> 
     sync_path(&disk.path).and_then(|()| write_note(note, paths))
 }
 
-fn read_note(note: &Path) -> io::Result<Vec<RawPath>> {
+pub(super) fn read_note(note: &Path) -> io::Result<Vec<RawPath>> {
     let bytes = unless_absent(cutline_private::read_file(note))?;
     bytes.map_or(Ok(Vec::new()), |it| postcard::from_bytes(&it).map_err(io::Error::other))
 }

@@ -10,9 +10,9 @@
 //! A rank also tells its agent what it has seen outside the working directory, since a spare may have other files there.
 
 use super::conflicts::Target;
-use super::inputs;
 use super::kernel::borrow;
 use super::process::{Part, hooks, journal_fd, page, settings};
+use super::{foreign_places, inputs};
 use crate::page::Use;
 use crate::places::{Domain, refusal_of_write};
 use cutline_protocol::rank::FromRank;
@@ -52,6 +52,7 @@ impl OwnDisk {
 /// Call this before a name is made. It does not return if that is refused. `is_like_scratch` says that what is made
 /// would still be of use once it has lost its name.
 pub(super) fn allow_creation(domain: Domain, path: &Path, is_like_scratch: bool) -> io::Result<()> {
+    foreign_places::allow_name(path, true)?;
     // A job that has just begun loses nothing by hearing at once of a place that is unlikely to be for scratch files.
     let is_for_scratch = |directory: &Path| {
         let is_public = Status::at(directory).is_ok_and(|it| it.mode() & Mode::SVTX.bits() != 0);
@@ -69,6 +70,7 @@ pub(super) fn allow_creation(domain: Domain, path: &Path, is_like_scratch: bool)
 
 /// Call this before a file that is called `old` gets the name `new` too, or instead.
 pub(super) fn allow_naming(old: (Option<Domain>, &Path), (domain, new): (Domain, &Path)) -> io::Result<()> {
+    foreign_places::allow_name(new, true)?;
     // What the job then did to the file would be recorded in the wrong journal.
     if domain == Domain::Local && !(is_deleted(old.1) || (old.0 == Some(Domain::Local) && is_scratch(old.1)?))
     {
@@ -79,6 +81,7 @@ pub(super) fn allow_naming(old: (Option<Domain>, &Path), (domain, new): (Domain,
 
 /// Call this before what the kernel calls `path` is changed, removed or renamed.
 pub(super) fn allow_change(domain: Domain, path: &Path) -> io::Result<()> {
+    foreign_places::allow_name(path, false)?;
     if domain == Domain::Local
         && settings().layout.owner(path).is_none()
         && !is_deleted(path)
@@ -91,7 +94,11 @@ pub(super) fn allow_change(domain: Domain, path: &Path) -> io::Result<()> {
 
 /// Likewise for an open file.
 pub(super) fn allow_change_of(domain: Domain, fd: BorrowedFd) -> io::Result<()> {
-    if domain == Domain::Local { allow_change(domain, &kernel_name(fd)?) } else { Ok(()) }
+    if domain == Domain::Local || foreign_places::may_have_copies() {
+        allow_change(domain, &kernel_name(fd)?)
+    } else {
+        Ok(())
+    }
 }
 
 fn refuse(path: &Path) {

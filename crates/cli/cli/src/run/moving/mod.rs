@@ -7,7 +7,6 @@
 mod checks;
 mod commands;
 mod directory;
-mod note;
 mod old_names;
 
 use super::start::identity::require_directory;
@@ -73,8 +72,10 @@ pub(super) fn take_in(
         let names =
             OldNames::find(Some(&moves), &root, may_share).and_then(|it| it.inherit(&arrival, may_share));
         // Nothing says how many copies there are, unless the user does.
-        let is_heir =
-            arrival.list.root == root || (run.resume && names.as_ref().is_ok_and(|it| !it.are_shared()));
+        let is_in_place = arrival.list.root == root;
+        // The old path alone does not make it a backup. The original may be anywhere, and would lose its snapshots.
+        let is_backup = is_in_place && (run.resume || !state.is_originals(&arrival));
+        let is_heir = is_backup || (run.resume && names.as_ref().is_ok_and(|it| !it.are_shared()));
         let is_only = arrival.is_renamed() || (is_heir && arrival.find_original().is_none());
         // Not even the lock is to be taken in the original's.
         if !arrival.is_checked() {
@@ -155,6 +156,12 @@ impl State {
     fn place(&self) -> &Path {
         let dir = || self.layout.as_ref().map(|it| &*it.0);
         self.archive.as_ref().map(|it| &*it.0).or_else(dir).expect("a record has been found")
+    }
+
+    /// Whether the place that has the record lies outside the directory, and is no copy.
+    fn is_originals(&self, arrival: &Arrival) -> bool {
+        let place = self.place().canonicalize();
+        place.is_ok_and(|it| !it.starts_with(&arrival.root) && arrival.list.has_very_state(&it))
     }
 
     fn lock_directory(&self) -> Layout {

@@ -8,18 +8,17 @@
 //! If the user has made the directory `NAME.switch`, each copy makes the link in a mount namespace of its own, so that
 //! they can run side by side. journal/old-names.md has the reasons.
 
-use super::note::Note;
 use crate::refusal::Refusal;
 use crate::run::start::identity::require_directory;
 use anyhow::{Context, bail};
 use cutline_files::Arrival;
+use cutline_files::old_names::{Note, door_of};
 use cutline_private::Missing;
 use cutline_protocol::moves::Moves;
 use cutline_undo::disk::{parent, unless_absent};
 use cutline_undo::identity::{Status, hash_path, moved};
 use rustix::mount::{MountFlags, mount};
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
@@ -249,14 +248,6 @@ fn in_use(end: &Path) -> Refusal {
     )
 }
 
-pub(super) fn door_of(end: &Path) -> PathBuf {
-    end.with_file_name(OsString::from_iter([
-        ".".as_ref(),
-        end.file_name().unwrap_or_default(),
-        ".cutline".as_ref(),
-    ]))
-}
-
 /// It is relative, so that it outlasts a renaming of the directory above.
 fn text_of_link(end: &Path) -> PathBuf {
     Path::new(door_of(end).file_name().unwrap_or_default()).join(HERE)
@@ -309,4 +300,25 @@ fn check_not_seized(directory: &Path) -> io::Result<()> {
     let Some(status) = unless_absent(directory.symlink_metadata())? else { return Ok(()) };
     let is_open = parent(directory).metadata()?.mode() & 0o002 != 0;
     if is_open { cutline_private::check_owner(status.uid(), directory) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::{PermissionsExt, lchown};
+
+    /// B3543. Only root can stand in for another user.
+    #[test]
+    fn a_colleagues_link_is_followed_above_the_old_name_unless_anybody_could_have_made_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let top = folder.path().canonicalize().unwrap();
+        let (root, link) = (top.join("disk/control"), top.join("project"));
+        fs::create_dir_all(&root).and_then(|()| symlink("disk", &link)).unwrap();
+        if lchown(&link, Some(54_321), None).is_ok() {
+            assert_eq!(end_of(&link.join("w"), &root).unwrap(), top.join("disk/w"));
+            assert!(end_of(&link, &root).is_err());
+            fs::set_permissions(&top, fs::Permissions::from_mode(0o777)).unwrap();
+            assert!(end_of(&link.join("w"), &root).is_err());
+        }
+    }
 }

@@ -2,14 +2,18 @@
 //!
 //! They all have the same process ids, so a name like `$TMPDIR/scratch.$$` would be one file for all of them. On several
 //! machines each block has a directory of its own. On one, the real `$TMPDIR` belongs to the first copy that comes, until that is over.
+//! Where a copy cannot be led to another directory, it claims single names instead: see [`name_claims`].
 
 use super::Arrival;
-use crate::agent::copied_directory::is_same;
-use crate::agent::undo_log::unless_absent;
+use crate::agent::disturbed::{read_note, staying_temporaries};
+use crate::agent::file_manager::FileManager;
+use crate::agent::undo_log::Journal;
+use crate::name_claims::{self, NameClaims, claim, is_lapsed};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use cutline_protocol::JobId;
+use cutline_undo::identity::RawPath;
+use std::collections::BTreeSet;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 impl Arrival {
@@ -49,6 +53,7 @@ impl Places {
         let link = self.temporary.as_ref().map(|it| claim_in(it, self.moved_job().unwrap_or(self.job)));
         // One that stays keeps nobody out.
         let _ = link.filter(|it| is_lapsed(it)).map(std::fs::remove_file);
+        self.temporary.iter().for_each(|it| name_claims::tidy(it, self.moved_job().unwrap_or(self.job)));
     }
 
     fn moved_job(&self) -> Option<JobId> {
@@ -56,24 +61,35 @@ impl Places {
     }
 }
 
+impl FileManager {
+    /// The directories that the ranks may know as `$TMPDIR`, and that every copy of the job would use too.
+    pub(super) fn common_temporaries(&self, shared: &Journal) -> io::Result<Vec<RawPath>> {
+        let all = [read_note(&common_note(shared))?, staying_temporaries(shared)?].concat();
+        Ok(BTreeSet::from_iter(all.into_iter().chain(self.given_common_temporary())).into_iter().collect())
+    }
+
+    fn given_common_temporary(&self) -> Option<RawPath> {
+        let path = self.places.working_folder.join(self.places.temporary.as_ref()?).canonicalize().ok()?;
+        self.layout.is_shared_directory(&path).then(|| (&path).into())
+    }
+
+    pub(in crate::agent) fn name_claims(&self) -> io::Result<NameClaims> {
+        let Some(shared) = self.layout.journal(Domain::Shared) else { return Ok(NameClaims::default()) };
+        let job = self.places.moved_job().unwrap_or(self.places.job);
+        // A job that has not been moved only respects the claims of its copies.
+        let has_claims = |it: RawPath| name_claims::directory_in(&it, job).exists();
+        let has_copies = self.moves().is_some() || self.given_common_temporary().is_some_and(has_claims);
+        let temporaries = if has_copies { self.common_temporaries(&shared)? } else { Vec::new() };
+        Ok(NameClaims { job, journal: (&shared.directory).into(), temporaries })
+    }
+}
+
+/// Has those that the job had before its last move.
+pub(super) fn common_note(shared: &Journal) -> PathBuf {
+    shared.directory.join("disk/common-temporaries.0.0")
+}
+
 /// A link to the journal of the copy that has the directory.
 fn claim_in(directory: &Path, job: JobId) -> PathBuf {
     directory.join(format!("{HIDDEN_PREFIX}copy-of-{job}"))
-}
-
-fn is_lapsed(link: &Path) -> bool {
-    let is_own = link.symlink_metadata().is_ok_and(|it| cutline_private::check_owner(it.uid(), link).is_ok());
-    is_own && link.try_exists().is_ok_and(|it| !it)
-}
-
-fn claim(link: &Path, journal: &Path) -> io::Result<bool> {
-    // The run may have been renamed since it made the link.
-    let is_outdated = link.read_link().is_ok_and(|it| it != journal) && is_same(link, journal);
-    if is_lapsed(link) || is_outdated {
-        unless_absent(std::fs::remove_file(link))?;
-    }
-    match std::os::unix::fs::symlink(journal, link) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(link.read_link()? == journal),
-        made => made.map(|()| true),
-    }
 }

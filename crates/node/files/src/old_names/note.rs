@@ -2,7 +2,7 @@
 //!
 //! The note lies beside the directory, so that the job's files stay those of a plain run.
 
-use super::old_names::door_of;
+use super::door_of;
 use cutline_undo::disk::{parent, unless_absent};
 use cutline_undo::identity::{FileId, Inode};
 use rustix::fs::{Access, access};
@@ -11,14 +11,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-pub(super) struct Note {
-    pub(super) path: PathBuf,
+pub struct Note {
+    pub path: PathBuf,
     root: PathBuf,
 }
 
 impl Note {
     /// It lies in `root` only if there is no place for it beside.
-    pub(super) fn of(root: &Path) -> Self {
+    pub fn of(root: &Path) -> Self {
         let beside = door_of(root);
         let is_free = || beside.symlink_metadata().is_err() && access(parent(root), Access::WRITE_OK).is_ok();
         let inside = root.join(".cutline.old-names");
@@ -27,11 +27,11 @@ impl Note {
     }
 
     /// One about an earlier directory of the same name does not count.
-    pub(super) fn read(&self) -> io::Result<BTreeSet<String>> {
+    pub fn read(&self) -> io::Result<BTreeSet<String>> {
         self.read_about(self.identity().ok())
     }
 
-    pub(super) fn read_about(&self, directory: Option<FileId>) -> io::Result<BTreeSet<String>> {
+    pub fn read_about(&self, directory: Option<FileId>) -> io::Result<BTreeSet<String>> {
         let is_own = cutline_private::is_own_directory(parent(&self.path));
         let bytes = is_own.then(|| unless_absent(cutline_private::read_file(&self.path))).transpose()?;
         let Some(bytes) = bytes.flatten() else { return Ok(BTreeSet::new()) };
@@ -40,7 +40,7 @@ impl Note {
     }
 
     /// Whole and durably. Other nodes may be writing the same.
-    pub(super) fn write(&self, paths: &BTreeSet<String>) -> io::Result<()> {
+    pub fn write(&self, paths: &BTreeSet<String>) -> io::Result<()> {
         if paths.is_empty() || self.read()? == *paths {
             return Ok(());
         }
