@@ -254,6 +254,11 @@ impl<'a> Owners<'a> {
         Ok(self.has_recorded(file) || self.may_lack_records()? || has_handled(&self.lost.journal, file)?)
     }
 
+    /// Whether a snapshot has listed an output at `path`, or below it.
+    pub(super) fn has_output(&self, path: &Path) -> bool {
+        has_any_in(&self.outputs, path)
+    }
+
     fn was_waiting(&self, found: Option<FileId>) -> bool {
         found.is_some_and(|it| self.waiting.has_file(it))
     }
