@@ -113,6 +113,25 @@ fn each_host_reads_its_own_piece_before_the_newest_commit_is_given_up() {
     group.finish();
 }
 
+/// B1104, B1990.
+#[test]
+fn the_newest_commit_stays_until_some_spare_has_got_its_piece_of_the_older() {
+    let mut group = Setup { keep: 2, ..Setup::of(3, 1) }.running();
+    group.until(|group| offered(group).len() == 2);
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let (newest, older) = (offered(&group)[0], offered(&group)[1]);
+    group.destroy(group.hosts()[1]);
+    group.ask_to_go_back(older);
+    group.start_all();
+    Vec::from_iter(group.machines()).iter().for_each(|&it| group.set_disk_full(it, true));
+    group.until(|group| group.orders().is_some_and(|it| it.rehearsal.is_some()));
+    let order = group.orders().unwrap().rehearsal.clone().unwrap();
+    assert_eq!(Vec::from_iter(order.readers.iter().map(|it| it.0)), order.hosts);
+    assert_eq!(offered(&group), [newest, older]);
+    assert_eq!(group.next_restore(), Some(older));
+}
+
 /// B1990.
 #[test]
 fn a_host_that_cannot_get_its_piece_leaves_a_commit_that_is_restored_once_it_can() {

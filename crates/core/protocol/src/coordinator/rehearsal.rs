@@ -6,9 +6,10 @@
 use super::Coordinator;
 use super::phase::Phase;
 use super::placement::{self, Shortage};
+use super::trouble::AVOIDANCE;
 use crate::{
-    AgentInstance, Block, CopyPlace, Digest, Host, PieceName, Record, RehearsalFault, RehearsalOrder, Stamp,
-    Time,
+    AgentInstance, Block, CopyPlace, Digest, Host, Member, PieceName, Record, RehearsalFault, RehearsalOrder,
+    Stamp, Time,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,8 @@ pub(super) struct Rehearsals {
     pub(super) order: Option<RehearsalOrder>,
     /// The pieces that are being brought to their hosts before that order is given.
     pub(super) awaited: Vec<((PieceName, Digest), AgentInstance)>,
+    /// Since when one of those has failed to come.
+    stuck_since: Option<Time>,
     orders_given: u64,
     /// The copies of that order's snapshot that have failed, and why.
     bad_copies: BTreeMap<(Block, Reader), String>,
@@ -26,7 +29,7 @@ pub(super) struct Rehearsals {
 
 impl Rehearsals {
     pub(super) fn end(&mut self) {
-        (self.order, self.awaited, self.bad_copies) = Default::default();
+        (self.order, self.awaited, self.stuck_since, self.bad_copies) = Default::default();
     }
 }
 
@@ -52,7 +55,7 @@ impl Coordinator {
             Ok(_) if trial.restore_point() == self.record.restore_point() => Verdict::Passed,
             // The journal must be at rest.
             Ok(_) if self.suspects(now, dead).next().is_some() => Verdict::Pending,
-            Ok(hosts) => self.follow_rehearsal(trial, &hosts),
+            Ok(hosts) => self.follow_rehearsal(now, trial, &hosts),
             Err(shortage) => Verdict::Lacks(shortage),
         };
         let verdict = match (verdict, self.untold_objection_to(trial.restore_point())) {
@@ -66,12 +69,26 @@ impl Coordinator {
         verdict
     }
 
-    fn follow_rehearsal(&mut self, trial: &Record, hosts: &[Host]) -> Verdict {
+    fn follow_rehearsal(&mut self, now: Time, trial: &Record, hosts: &[Host]) -> Verdict {
         let snapshot = trial.restore_point();
         if self.rehearsals.order.as_ref().is_some_and(|order| order.snapshot != snapshot) {
             self.rehearsals.end();
         }
         self.rehearsals.awaited = self.find_awaited(trial, hosts);
+        let holders = self.members.holders();
+        let stuck = self.rehearsals.awaited.iter().find(|it| !self.can_come(holders.of(it.0), it.1)).copied();
+        self.rehearsals.stuck_since = stuck.map(|_| self.rehearsals.stuck_since.unwrap_or(now));
+        if let Some((((name, _), host), since)) = stuck.zip(self.rehearsals.stuck_since)
+            && now - since > self.settings.timeouts.unreachable()
+            && let Some(facts) = self.members.facts_of(host).filter(|_| !self.members.is_avoided(now, host))
+        {
+            self.warn(format!(
+                "{} cannot get block {} of snapshot {snapshot}, so going back needs room there, a way to it, or another spare",
+                facts.member.name, name.block
+            ));
+            self.members.avoid(host, now + AVOIDANCE);
+            self.rehearsals.stuck_since = None;
+        }
         if !self.rehearsals.awaited.is_empty() {
             return Verdict::Pending;
         }
@@ -111,25 +128,32 @@ impl Coordinator {
         Verdict::Pending
     }
 
-    /// Only a block's host can compare the inputs on its own disks, and it needs the piece for that. If it cannot get one,
-    /// the restore will not succeed there either, and another node reads the piece.
+    /// Only a block's host can compare the inputs on its own disks, and it needs the piece for that. The newest piece
+    /// tells it which inputs the work since has read. If that one cannot come, it is of no use there in any case.
     fn find_awaited(&self, trial: &Record, hosts: &[Host]) -> Vec<((PieceName, Digest), AgentInstance)> {
         let is_in_stores = self.record.older.iter().any(|it| it.snapshot == trial.restore_point());
-        if trial.shape.shares_all_files || !is_in_stores {
+        if trial.shape.shares_all_files {
             return Vec::new();
         }
         let holders = self.members.holders();
-        let awaited = trial.shape.all_blocks().zip(hosts).filter_map(|(block, host)| {
-            let piece = trial.committed_piece(block)?;
-            let can_come = !self.copies.has_disk_failed(host.life)
-                && holders.of(piece).iter().any(|from| !self.copies.has_route_failed(from.life, host.life));
+        let awaited = trial.shape.all_blocks().zip(hosts).flat_map(|(block, host)| {
             let was_bad = self.rehearsals.bad_copies.contains_key(&(block, (host.life, CopyPlace::OwnStore)));
-            (can_come && !was_bad && !holders.include(piece, host.life)).then_some((piece, host.life))
+            let older = trial.committed_piece(block).filter(|_| is_in_stores && !was_bad);
+            let older = older.filter(|it| !trial.is_archived() || self.can_come(holders.of(*it), host.life));
+            let newest =
+                self.record.committed_piece(block).filter(|it| self.can_come(holders.of(*it), host.life));
+            older.into_iter().chain(newest).map(|piece| (piece, host.life))
         });
-        awaited.collect()
+        awaited.filter(|(piece, host)| !holders.include(*piece, *host)).collect()
     }
 
-    /// In the order in which a restore would turn to the copies: the host's own, another node's, the archive's.
+    fn can_come(&self, holders: &[&Member], host: AgentInstance) -> bool {
+        !self.copies.has_disk_failed(host)
+            && holders.iter().any(|from| !self.copies.has_route_failed(from.life, host))
+    }
+
+    /// In the order in which a restore would turn to the copies: the host's own, another node's, the archive's. With inputs on
+    /// own disks, whatever the host can read comes first.
     fn choose_readers(&self, trial: &Record, hosts: &[Host]) -> Result<Vec<Reader>, String> {
         let (holders, bad_copies) = (self.members.holders(), &self.rehearsals.bad_copies);
         let choose = |(block, host): (Block, &Host)| {
@@ -137,11 +161,14 @@ impl Coordinator {
             let stored = holders.of(piece).iter().map(|holder| (holder.life, CopyPlace::OwnStore));
             let archived = trial.is_archived().then_some((host.life, CopyPlace::Archive));
             let untried = stored.chain(archived).filter(|&reader| !bad_copies.contains_key(&(block, reader)));
-            untried.min_by_key(|&(life, place)| (place, life != host.life, life)).ok_or_else(|| {
-                let reasons =
-                    bad_copies.iter().filter(|((of, _), _)| *of == block).map(|(_, reason)| &**reason);
-                Vec::from_iter(reasons).join(", and ")
-            })
+            let is_blind = |life| life != host.life && !trial.shape.shares_all_files;
+            untried.min_by_key(|&(life, place)| (is_blind(life), place, life != host.life, life)).ok_or_else(
+                || {
+                    let reasons =
+                        bad_copies.iter().filter(|((of, _), _)| *of == block).map(|(_, reason)| &**reason);
+                    Vec::from_iter(reasons).join(", and ")
+                },
+            )
         };
         trial.shape.all_blocks().zip(hosts).map(choose).collect()
     }
