@@ -199,12 +199,24 @@ at('newest'); open('result', 'w').write(text + file.read())";
 #[test]
 fn so_it_is_at_a_false_copy_of_an_open_input_and_at_an_own_disk_that_cannot_be_rolled_back() {
     let body = "file = open('own/open'); open('own/log', 'w').write('1'); at('older')
-open('own/log', 'w').write('2')
+open('own/log', 'w').write('2'); open('own/later').read(); import os; os.remove('own/spent')
 at('newest'); open('result', 'w').write(open('own/log').read() + file.read())";
     let (leave, come_back) = ("mv own ../own; mkdir own", "rm -r own; mv ../own own");
     let changes = [
         [&format!("{leave}; printf 5 >own/open"), come_back, "--resume", "/open open then"],
         [leave, come_back, "--resume", "/open open then"],
+        [
+            &format!("{leave}; printf 3 >own/open; printf 5 >own/later"),
+            come_back,
+            "--resume",
+            "/later, and this machine",
+        ],
+        [
+            &format!("{leave}; printf 3 >own/open; printf 4 >own/later"),
+            come_back,
+            "--resume",
+            "/spent, and this machine",
+        ],
         [
             "mkdir ../epoch; for it in own/.cutline-*/epoch.1.*; do mv $it ../epoch; done",
             "mv ../epoch/* own/.cutline-*/",
@@ -212,7 +224,7 @@ at('newest'); open('result', 'w').write(open('own/log').read() + file.read())";
             "cannot be rolled back",
         ],
     ];
-    let inputs = "mkdir own; printf 3 >own/open";
+    let inputs = "mkdir own; printf 3 >own/open; printf 4 >own/later; printf 6 >own/spent";
     assert_eq!(refuses_each("--local own --archive ../archive", (inputs, body), &changes), "23");
 }
 

@@ -341,6 +341,18 @@ fn sigterm_cuts_a_command_short_sooner_than_sigusr1() {
     job.wait().exits_with(75).says("is cut short after SIGTERM");
 }
 
+/// B3641.
+#[test]
+fn a_command_may_suspend_its_own_job() {
+    let model = r#"../bin/cutline after-commit -- sh -c '../bin/cutline suspend --dir ../state && echo asked >>../mails'
+        echo called; until [ -e $TEST_CUES/hurry ]; do sleep .02; done"#;
+    let mut job = Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS).start();
+    job.wait().exits_with(75);
+    job.run_again();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("mails"), "asked\n");
+}
+
 /// B3481.
 #[test]
 fn a_command_may_remove_a_directory_that_the_job_had_open_at_the_cut_or_was_in() {

@@ -107,6 +107,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let (first, mut last, mut is_deadlocked) = (job.record.clone(), job.record.clone(), false);
     let archive = job.layout.read_config().ok().and_then(|it| it.archive);
     let began = Instant::now();
+    let would_await_itself =
+        matches!(then, Then::Suspend | Then::Drain(_)) && cutline_agent::is_deferred_by(first.job);
     // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some(mut visit) = job.nodes.visit().ok().filter(|visit| addressee.is_behind(&job, visit)) {
@@ -128,6 +130,12 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     break 'granted last;
                 }
                 check_spare(&then, desired_state)?;
+                if would_await_itself {
+                    say!(
+                        "cutline: the job has the request, and grants it once this command of `after-commit` has ended"
+                    );
+                    return Ok(0);
+                }
                 is_deadlocked = desired_state.orders.is_beyond_saving;
                 ensure!(
                     !is_deadlocked || then != Then::Continue,
@@ -161,10 +169,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     };
     drop(progress);
     let snapshot = record.saved_point();
-    // Its pieces may be there without the note that offers them.
-    if then == Then::Suspend
-        && record.archive.as_ref().is_some_and(|it| !record.is_archived() || it.noted != it.snapshot())
-    {
+    if then == Then::Suspend && is_missing_in_archive(&record) {
         say!(
             "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
         );
@@ -172,6 +177,11 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     }
     announce(about, &then, snapshot);
     Ok(0)
+}
+
+/// For the newest commit. Its pieces may be there without the note that offers them.
+fn is_missing_in_archive(record: &Record) -> bool {
+    record.archive.as_ref().is_some_and(|it| !record.is_archived() || it.noted != it.snapshot())
 }
 
 /// A working node, by its own name or by its machine's.
@@ -275,4 +285,25 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
                     && desired_state.orders.leaving.iter().all(|it| it.has_handed_over || !is_named(it.life))
             }
         }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::{Archived, Commit};
+
+    /// B3451.
+    #[test]
+    fn a_suspension_is_archived_only_with_its_pieces_and_its_note() {
+        let commit = |snapshot| {
+            let (snapshot, figures) = (Epoch(snapshot), Default::default());
+            Some(Commit { snapshot, pieces: Vec::new(), figures, work_ms: 0, announced: true })
+        };
+        for (pieces, noted, is_missing) in [(2, 2, false), (2, 1, true), (1, 1, true)] {
+            let archive =
+                Some(Archived { commit: commit(pieces), noted: Epoch(noted), ..Archived::default() });
+            let record = Record { commit: commit(2), archive, ..Record::default() };
+            assert_eq!(is_missing_in_archive(&record), is_missing, "{pieces} {noted}");
+        }
+    }
 }

@@ -5,6 +5,7 @@ use crate::supervisor::saving::FILES_PART;
 use crate::worker::JobContext;
 use cutline_protocol::{CopyPlace, Digest, PieceName, Rehearsal, RehearsalFault, Report};
 use cutline_store::Store;
+use std::path::PathBuf;
 
 pub(crate) fn carry_out(job_context: &JobContext, rehearsal: &Rehearsal) {
     let outcome = check(job_context, rehearsal);
@@ -89,18 +90,37 @@ fn check_open_inputs(
                 file_manager,
                 block,
                 (part(input_check::PART)?, part(FILES_PART)?),
+                || read_newest_inputs(job_context, PieceName { snapshot: rehearsal.newest, block }),
             ),
-            edited => Ok(edited),
+            edited => Ok(edited.map(|it| (it, true))),
         };
     match find() {
         Ok(None) => Ok(()),
-        Ok(Some(path)) => Err(format!(
+        Ok(Some((path, false))) => Err(format!(
+            "the work since then has used {0}, and this machine has no true copy of that file; put one there, or see that \
+             another is there and add --exclude {0}",
+            path.display()
+        )),
+        Ok(Some((path, true))) => Err(format!(
             "the job had {0} open then, and that file has been changed or removed since; put that version back, or see \
              that another is there and add --exclude {0}",
             path.display()
         )),
         Err(error) => Err(format!("its inputs cannot be checked: {error}")),
     }
+}
+
+/// None if that piece is out of reach or damaged, which may be just why the job goes back.
+fn read_newest_inputs(job_context: &JobContext, name: PieceName) -> Option<Vec<PathBuf>> {
+    let read = |store: &Store| {
+        let (_, digest) = store.pieces().into_iter().find(|it| it.0 == name)?;
+        let part = |part| store.read(name, digest, part).ok();
+        input_check::used_inputs(part(input_check::PART)?, part(FILES_PART)?).ok()
+    };
+    read(&job_context.storage.store).or_else(|| {
+        let folder = job_context.site.config.archive.as_ref()?.store_of(job_context.job, name);
+        read(&Store::open_to_read(&folder, job_context.job, &job_context.secret).ok()?)
+    })
 }
 
 fn verify_archived(job_context: &JobContext, piece: (PieceName, Digest)) -> Result<Store, String> {

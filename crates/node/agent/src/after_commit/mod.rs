@@ -9,4 +9,5 @@ mod syncing;
 
 pub(crate) use leash::Leash;
 pub(crate) use queue::{CallQueue, PART};
+pub use runner::is_deferred_by;
 pub(crate) use runner::{owns, run};

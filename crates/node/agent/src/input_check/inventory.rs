@@ -142,7 +142,7 @@ impl Scope<'_> {
     }
 
     /// `None` if it has just been removed, or is a link to nothing.
-    fn describe(&self, path: &Path) -> Option<Entry> {
+    pub(super) fn describe(&self, path: &Path) -> Option<Entry> {
         let kind = path.metadata().ok()?.file_type();
         if kind.is_dir() && path.is_symlink() {
             return Some(Entry::Link((&path.canonicalize().ok()?).into()));

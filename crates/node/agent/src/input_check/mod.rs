@@ -31,7 +31,7 @@ use crate::Config;
 use crate::inputs::{Input, Inputs};
 use crate::worker::JobContext;
 use copies::{Copies, Looks, Opened};
-use cutline_files::{Doubts, FileManager, RawPath};
+use cutline_files::{Contested, Doubts, FileManager, RawPath};
 use cutline_protocol::{
     Access, Block, BlockNews, Epoch, FileVersion, FirstInputs, InputChange, InputCheck, InputsElsewhere,
     Launch, Look, Report, RunFailure,
@@ -85,19 +85,48 @@ pub(crate) fn find_edited(
     open.find_edited(file_manager, (block, cut), accepts_edits)
 }
 
-/// This machine's copy of an input that was open in the snapshot with these parts, if it is missing or differs.
+/// What the block had read, or had taken away, by the snapshot with these parts.
+pub(crate) fn used_inputs(mut part: impl Read, files_part: impl Read) -> io::Result<Vec<PathBuf>> {
+    let mut bytes = Vec::new();
+    part.read_to_end(&mut bytes)?;
+    let Saved { files, .. } = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    Ok([files.paths(), FileManager::consumed_inputs(files_part)?].concat())
+}
+
+/// This machine's copy of an input that was open in the snapshot with these parts, if it is missing or differs. Or of one that
+/// has been `used` since, and then the flag is false.
 pub(crate) fn find_false_copy(
     file_manager: &FileManager,
     block: Block,
     (mut part, files_part): (impl Read, impl Read),
-) -> io::Result<Option<PathBuf>> {
+    used: impl FnOnce() -> Option<Vec<PathBuf>>,
+) -> io::Result<Option<(PathBuf, bool)>> {
     let mut bytes = Vec::new();
     part.read_to_end(&mut bytes)?;
-    let Saved { cut, open, .. } = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    let Saved { cut, open, files, copies, .. } = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
     if file_manager.has_run_here(block, cut)? {
         return Ok(None);
     }
-    open.find_false_copy(file_manager.find_copies(files_part)?)
+    let locate = file_manager.find_copies(files_part)?;
+    if let Some(copy) = open.find_false_copy(&locate, |path| copies.expected_file(path))? {
+        return Ok(Some((copy, true)));
+    }
+    let earlier = std::collections::BTreeSet::from_iter(files.paths());
+    for path in used().iter().flatten().filter(|it| !earlier.contains(*it)) {
+        let path = names::resolve(path).unwrap_or_else(|| path.clone());
+        let Some(then) = copies.expected_file(&path) else { continue };
+        let Some(copy) = locate(&path)? else { continue };
+        let is_true = Fingerprint::at(&copy).map_or(Ok(false), |now| hashes::is_same(&then, &copy, now));
+        if !is_true? {
+            return Ok(Some((copy, false)));
+        }
+    }
+    Ok(None)
+}
+
+/// Of the file at `path`, if it has been hashed as it is.
+pub(crate) fn known_hash(path: &Path) -> Option<u128> {
+    hashes::complete(Fingerprint::at(path)?).hash
 }
 
 /// Has the files in this machine's own directories hashed, so that a spare is ready when it is needed.
@@ -652,6 +681,16 @@ impl InputRecord {
             doubted.extend(copies.expected_paths().map(|it| RawPath::from(&locate(it))));
         }
         copies.arrive(machine, (has_arrived, last_doubted), || self.scope(file_manager), locate)?;
+        for Contested { path, set_aside } in file_manager.contested(block) {
+            let kept = set_aside.map(|it| format!("; the snapshot's version is in {}", it.display()));
+            self.warn_once(format!(
+                "{} had changed during a command of `cutline after-commit`, and the machine that the ranks have come to has \
+                 since been given another version, which stays{}",
+                path.display(),
+                kept.unwrap_or_default()
+            ));
+            copies.doubt(&path, &scope);
+        }
         if has_arrived {
             let restore = (self.launch.incarnation, block, cut);
             file_manager.show_directories(restore, &copies.shown_directories(&scope))?;

@@ -217,16 +217,20 @@ impl OpenInputs {
     }
 
     /// Before a block comes to this machine: a copy that is missing or differs. `locate` says where each has to be.
+    /// The restore takes none whose original has no hash, either here or as the inventory has `listed` it.
     pub(super) fn find_false_copy(
         &self,
         locate: impl Fn(&Path) -> io::Result<Option<PathBuf>>,
+        listed: impl Fn(&Path) -> Option<Fingerprint>,
     ) -> io::Result<Option<PathBuf>> {
         for (path, input) in self.0.iter().filter(|(_, it)| !it.is_only_mapped && !it.had_lost_its_name) {
             let Some(copy) = locate(path)? else { continue };
             let then = input.fingerprint;
             let is_false = match Fingerprint::at(&copy) {
                 Some(now) if now.version.id == then.version.id => false,
-                Some(now) if then.hash.is_none() => now.version.bytes != then.version.bytes,
+                Some(now) if then.hash.is_none() => {
+                    !hashes::is_same(&listed(path).unwrap_or(then), &copy, now)?
+                }
                 _ => !input.is_at(&copy)?,
             };
             if is_false {

@@ -3,6 +3,7 @@
 //! A command runs without the library, so its changes are found by comparing a directory with what it held before. They are
 //! noted in the directory's journal, since no rollback undoes them and a restored block has to learn of them again.
 
+use super::adopted::{Adopted, Version, hash_of_link};
 use super::carried::{Carried, inside};
 use super::disk::Disk;
 use super::file_manager::FileManager;
@@ -27,18 +28,22 @@ const KIND: &str = "commanded";
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Commanded {
     /// Each with whether something was there before the job.
-    paths: BTreeMap<RawPath, bool>,
+    paths: BTreeMap<RawPath, (bool, Adopted)>,
     /// The newest call, and whether it has changed anything.
     call: Option<CallId>,
     has_changed: bool,
     /// While it runs, or if it was cut short: what the directory held at the last look.
     before: Option<Stamps>,
+    /// Likewise the time at which it began, and the hashes that were known then of what does not travel.
+    began_ns: u64,
+    hashes: BTreeMap<RawPath, u128>,
     /// The files that others were writing when it began, such as the job's own log.
     others: BTreeSet<RawPath>,
 }
 
 /// A file's mode, inode, size and time. The journal's links move the time of change, so that is left out.
-type Stamps = BTreeMap<RawPath, (u32, u64, u64, u64)>;
+type Stamp = (u32, u64, u64, u64);
+type Stamps = BTreeMap<RawPath, Stamp>;
 
 /// The notes that could not be written, by their paths. A command may be just what makes room on a full disk.
 #[derive(Default)]
@@ -62,13 +67,16 @@ impl Commanded {
 
     /// The paths at which there was nothing before the job.
     pub(super) fn made(&self) -> impl Iterator<Item = &RawPath> {
-        self.paths.iter().filter(|(_, is_input)| !**is_input).map(|(path, _)| path)
+        self.paths.iter().filter(|(_, (is_input, _))| !is_input).map(|(path, _)| path)
     }
 
     pub(super) fn add_to(&self, carried: &mut Carried) {
-        for (path, is_input) in &self.paths {
-            if carried.paths.insert(path.clone()) && *is_input {
-                carried.inputs.insert(path.clone());
+        for (path, (is_input, adopted)) in &self.paths {
+            if carried.paths.insert(path.clone()) {
+                carried.inputs.extend(is_input.then(|| path.clone()));
+                carried.adopted.insert(path.clone(), adopted.clone());
+            } else if let Some(known) = carried.adopted.get_mut(path) {
+                known.since_ns = adopted.since_ns;
             }
         }
     }
@@ -80,8 +88,15 @@ impl FileManager {
         self.carried_directories().next().is_some()
     }
 
-    /// Comes before the command of `call` starts. The node itself writes the ranks' output below `logs`.
-    pub fn begin_command(&self, block: Block, call: CallId, logs: Option<&Path>) -> io::Result<()> {
+    /// Comes before the command of `call` starts. The node itself writes the ranks' output below `logs`. `known_hash`
+    /// gives that of an input without reading it.
+    pub fn begin_command(
+        &self,
+        block: Block,
+        call: CallId,
+        logs: Option<&Path>,
+        known_hash: impl Fn(&Path) -> Option<u128>,
+    ) -> io::Result<()> {
         self.carried_directories().try_for_each(|(domain, directory)| {
             // If this fails, the run at worst stops for a file that the command takes.
             let _ = directory.journal().end_guard_on_chance();
@@ -89,13 +104,32 @@ impl FileManager {
                 if note.call.replace(call) != Some(call) {
                     // The last call has come to count, so a snapshot has all that it has done.
                     let is_there = |path: &Path| Status::at(&directory.path.join(path)).is_ok();
-                    note.paths.retain(|path, is_input| *is_input || is_there(path));
+                    note.paths.retain(|path, (is_input, _)| *is_input || is_there(path));
                     note.has_changed = false;
                 }
                 let mut others = files_being_written();
                 others.extend(logs.and_then(|it| it.canonicalize().ok()));
                 note.others = inside(&directory.path, &others).iter().map(RawPath::from).collect();
-                note.before = Some(self.take_stamps(domain, directory));
+                // Files get their times from this clock.
+                let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
+                note.began_ns = now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64;
+                let stamps = self.take_stamps(domain, directory);
+                let carried = self
+                    .roster()
+                    .blocks
+                    .get(&block)
+                    .and_then(|it| Some(it.directories.get(&directory.role)?.paths.clone()))
+                    .unwrap_or_default();
+                let hash = |(name, (mode, ..)): (&RawPath, &Stamp)| {
+                    let path = directory.path.join(&**name);
+                    let hash = match FileType::from_raw_mode(*mode) {
+                        FileType::RegularFile => known_hash(&path),
+                        _ => hash_of_link(&path),
+                    };
+                    Some((name.clone(), hash?))
+                };
+                note.hashes = stamps.iter().filter(|it| !carried.contains(it.0)).filter_map(hash).collect();
+                note.before = Some(stamps);
             })
             .map(drop)
         })
@@ -104,7 +138,10 @@ impl FileManager {
     /// Comes when it has ended in any way. True if it has changed files that only the next snapshot will have.
     pub fn end_command(&self, block: Block) -> io::Result<bool> {
         self.carried_directories().try_fold(false, |has_changed, (_, directory)| {
-            Ok(self.change_note(directory, block, |note| note.before = None)?.has_changed || has_changed)
+            Ok(self
+                .change_note(directory, block, |note| (note.before, note.hashes) = Default::default())?
+                .has_changed
+                || has_changed)
         })
     }
 
@@ -204,7 +241,14 @@ impl FileManager {
             }
             let is_input =
                 before.contains_key(path) && carried(&block).is_none_or(|it| !it.paths.contains(path));
-            note.paths.entry(path.clone()).or_insert(is_input);
+            let version = |&(mode, _, size_bytes, modified_ns): &Stamp| Version {
+                mode,
+                size_bytes,
+                modified_ns,
+                hash: note.hashes.get(path).copied(),
+            };
+            let adopted = Adopted { since_ns: 0, outdated: Vec::from_iter(before.get(path).map(version)) };
+            note.paths.entry(path.clone()).or_insert((is_input, adopted)).1.since_ns = note.began_ns;
             note.has_changed |= !the_jobs.contains(&**path);
         }
         note.before = Some(now);

@@ -57,6 +57,11 @@ pub enum DiskError {
     )]
     LinkedInput(PathBuf),
     #[error(
+        "{0} has changed during a command of `cutline after-commit`, and this machine has since been given another \
+         file of that name; move that one away, and run the same command again"
+    )]
+    Contested(PathBuf),
+    #[error(
         "the job has been moved from {0}, and that name no longer leads to it; rename whatever has it now, \
          and resume"
     )]
@@ -79,6 +84,7 @@ impl DiskError {
             Self::Unclean { .. } | Self::Taken { .. } | Self::NoDirectory { .. } => {
                 RunFailure::Unusable(self.to_string())
             }
+            Self::Contested(_) => RunFailure::StaleInput(self.to_string()),
             Self::OldNameLost(_) => RunFailure::Interrupted(self.to_string()),
             Self::Outside { .. } => RunFailure::Unsupported(self.to_string()),
             Self::SharedAndUnclean(cause) if !cause.needs_attention() => {

@@ -4,6 +4,7 @@
 //! then those of each [`Item::File`], all in the manifest's order and without their holes. A machine that has the
 //! named files stops early.
 
+use super::adopted::Adopted;
 use super::holes::Holes;
 use super::undo_log::{Entry, Labels, Shape};
 use crate::places::{Domain, Role};
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Component, Path};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -44,6 +45,8 @@ pub(super) struct Listing {
     pub inputs: BTreeSet<RawPath>,
     /// Those of them whose file the block has only removed or replaced, so that its other names are as they were.
     pub unlinked: BTreeSet<RawPath>,
+    /// Those of the items that the job itself has never changed.
+    pub adopted: BTreeMap<RawPath, Adopted>,
     /// The directories on the way to the items that the block has not made. The next machine may lack them.
     pub parents: Parents,
     /// Likewise of the directory itself.
@@ -139,6 +142,7 @@ mod fuzz {
             items,
             inputs: BTreeSet::new(),
             unlinked: BTreeSet::new(),
+            adopted: BTreeMap::new(),
             parents: Parents::new(),
             linked_out: BTreeSet::new(),
             holes: [("a/b".into(), Holes::around(Vec::new(), 3))].into(),

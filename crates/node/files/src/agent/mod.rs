@@ -7,7 +7,8 @@
 //!   `queries` what it can tell.
 //! - `undo_log` is all that the agent knows of the undo journal, and `tree` reads a directory through it.
 //! - `carried` lists the paths that a block has changed, `manifest` and `chunks` store them, and `placing` writes
-//!   them to a disk. `commanded` adds what its commands of `after-commit` have changed.
+//!   them to a disk. `commanded` adds what its commands of `after-commit` have changed, and `adopted` keeps that from
+//!   replacing a later delivery.
 //! - `disk` notes which blocks a directory holds, and `originals` what it held before the job. `first_use` notices
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
@@ -20,6 +21,7 @@
 //! - `lease_timer` stops a rollback, a poller or a copy whose lease has ended, and `gate_pass` makes later rollbacks wait
 //!   for it. `fencing` does that waiting, for the agents and the ranks of earlier incarnations.
 
+mod adopted;
 mod backups;
 mod carried;
 mod chunks;
@@ -73,6 +75,7 @@ mod unfinished;
 mod waiting;
 mod watch_poller;
 
+pub use adopted::Contested;
 pub use chunks::{ChunkHash, Sink};
 pub use earlier_runs::read_earlier_runs;
 pub use error::DiskError;

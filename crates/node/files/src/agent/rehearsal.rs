@@ -3,13 +3,13 @@
 use super::disk::Disk;
 use super::error::without_advice;
 use super::file_manager::FileManager;
-use super::manifest::Manifest;
+use super::manifest::{Item, Manifest};
 use super::outputs;
 use crate::places::{Domain, Layout, Role};
 use crate::{Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
 use cutline_undo::NewNames;
-use cutline_undo::identity::FileId;
+use cutline_undo::identity::{FileId, RawPath};
 use cutline_undo::reads::Read;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -92,6 +92,18 @@ impl FileManager {
             let is_left = self.changed_paths()?.trees.iter().any(|it| here.starts_with(it));
             Ok((!is_left).then_some(here))
         })
+    }
+
+    /// The inputs that a block had removed or renamed by the snapshot with this part of its piece.
+    pub fn consumed_inputs(mut part: impl io::Read) -> io::Result<Vec<PathBuf>> {
+        let listings = Manifest::read(&mut part)?.directories;
+        let gone = listings.iter().flat_map(|it| {
+            let is_gone = |name: &&RawPath| {
+                it.items.get(*name) == Some(&Item::Absent) && !it.adopted.contains_key(*name)
+            };
+            it.inputs.iter().filter(is_gone).map(|name| it.root.join(&**name))
+        });
+        Ok(gone.collect())
     }
 
     /// Fails if the rollback of one of this machine's own directories would stop the job.

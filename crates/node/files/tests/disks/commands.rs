@@ -12,7 +12,8 @@ fn shell(stage: &Stage, line: &str) {
 
 fn begin(node: &Node, number: u64) {
     let call = CallId { unix_us: number, ..CallId::default() };
-    node.file_manager.begin_command(Block(0), call, None).unwrap();
+    let hash = |path: &std::path::Path| Some(xxhash_rust::xxh3::xxh3_128(&std::fs::read(path).ok()?));
+    node.file_manager.begin_command(Block(0), call, None, hash).unwrap();
 }
 
 /// It has committed `jan` and `feb/data`.
@@ -54,6 +55,75 @@ fn a_commands_changes_outlast_a_restore_in_place_and_travel_with_the_next_snapsh
             stage.assert_tree(&changed, line);
         }
     }
+}
+
+/// B3564. The first line runs during a command, and the second on the spare. The last name stays as the spare has it.
+#[test]
+fn a_snapshot_never_replaces_what_has_been_delivered_since_a_command() {
+    for (during, on_spare, contested) in [
+        ("echo 2 >n; mv n a", "echo 3 >n; mv n a", Some("a")),
+        ("echo 2 >a", "echo 3 >a; touch -d 2001-01-01 a", Some("a")),
+        ("echo 2 >new", "echo 3 >new", Some("new")),
+        ("rm a", "echo 3 >a", Some("a")),
+        ("rm -r x", "echo 3 >x/a", Some("x/a")),
+        ("ln -s a now", "ln -s b now", Some("now")),
+        ("echo 2 >a", "echo 2 >a", None),
+        ("echo 2 >a", "cp a n; mv n a", None),
+        ("ln -s a now", "ln -s a now", None),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let (node, mut ranks, _) = with_output(&stage);
+        begin(&node, 1);
+        shell(&stage, during);
+        node.file_manager.end_command(Block(0)).unwrap();
+        let piece = commit(&node, &mut ranks, 2);
+        let read = |name| std::fs::read(stage.path(name)).ok();
+        let (saved, tree) = (contested.and_then(read), stage.tree());
+        drop(ranks);
+        stage.replace_disk(0);
+        shell(&stage, on_spare);
+        let (delivered, mut spare) = (contested.and_then(read), stage.lone_node());
+        for _ in 0..2 {
+            spare.restore(Epoch(2), &piece).unwrap();
+            let found = spare.file_manager.contested(Block(0));
+            let Some(name) = contested else {
+                assert!(
+                    found.is_empty() && read("a").is_some() && stage.tree().keys().eq(tree.keys()),
+                    "{during}"
+                );
+                assert!(during.starts_with("ln") || read("a").unwrap() == b"2\n", "{during}");
+                continue;
+            };
+            assert!(read(name) == delivered && read("jan").is_some(), "{during}");
+            let it = found.iter().find(|it| it.path == stage.path(name)).unwrap();
+            assert!(name == "now" || it.set_aside.as_ref().map(|it| std::fs::read(it).unwrap()) == saved);
+            assert!(!spare.file_manager.changed_paths().unwrap().trees.contains(&it.path), "{during}");
+        }
+    }
+}
+
+/// B3564. No delivery, though a look at the time of change alone would take it for one.
+#[test]
+fn a_block_returns_to_an_input_that_its_own_command_had_changed() {
+    let stage = Stage::with_inputs(0);
+    let append = |node: &Node, ranks: &mut [crate::stage::Rank], epoch| {
+        begin(node, epoch);
+        shell(&stage, "echo line >>a");
+        node.file_manager.end_command(Block(0)).unwrap();
+        commit(node, ranks, epoch)
+    };
+    let (first, mut ranks, _) = with_output(&stage);
+    let piece = append(&first, &mut ranks, 2);
+    drop(ranks);
+    let disk = stage.take_disk();
+    let mut second = stage.lone_node().catch_up_with(&first);
+    second.restore(Epoch(2), &piece).unwrap();
+    let piece = append(&second, &mut second.start(1, Epoch(2)), 3);
+    let expected = std::fs::read(stage.path("a")).unwrap();
+    stage.put_back(disk);
+    shell(&stage, "ln a pin; rm pin");
+    stage.lone_node().catch_up_with(&second).restore(Epoch(3), &piece).unwrap();
+    assert!(std::fs::read(stage.path("a")).unwrap() == expected);
 }
 
 /// B3480. All files that have come to a spare are guarded against other programs.

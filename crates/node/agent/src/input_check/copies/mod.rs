@@ -246,6 +246,10 @@ impl Copies {
         self.expected.shown.clone().into_iter().filter(|it| !scope.is_changed(&it.0)).collect()
     }
 
+    pub(super) fn expected_file(&self, path: &Path) -> Option<Fingerprint> {
+        self.expected.entries.get(path)?.file()
+    }
+
     pub(super) fn expected_paths(&self) -> impl Iterator<Item = &RawPath> {
         self.expected.entries.keys()
     }
@@ -349,6 +353,14 @@ impl Copies {
         self.arrived_ns = is_new.then(now_ns).or(self.arrived_ns);
         self.machine = machine;
         Ok(())
+    }
+
+    /// After [`arrive`](Self::arrive), for a path that is known to have held something else.
+    pub(super) fn doubt(&mut self, path: &Path, scope: &Scope) {
+        if !scope.skips(path) && !path.is_dir() {
+            self.expected.entries.insert(path.into(), Entry::Other);
+            self.doubts.insert(path.into(), scope.describe(path));
+        }
     }
 
     /// After [`arrive`](Self::arrive), and before the ranks can link, rename or change a copy, which would cost it its
