@@ -834,7 +834,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
-| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | mostly fixed |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | fixed |
 | [B3020, B3021, B3167](bugs/bug-3020-deferred-command-of-a-copy.md) | A copy's deferred command works in the wrong directory | fixed |
 | [B3022, B3164](bugs/bug-3022-name-that-is-not-utf8.md) | A move is refused too late, or for its own log | fixed |
 | [B3023](bugs/bug-3023-inserted-exec-changes-the-line.md) | The `exec` that cutline inserted changed the meaning of a line of `--beside` | fixed |
@@ -937,6 +937,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3369](bugs/bug-3369-signal-stops-a-job-with-a-full-archive.md) | A signal stops a job whose archive is full | fixed |
 | [B3372, B3375](bugs/bug-3372-suspension-repeats-a-long-command.md) | A suspension waited too briefly or too long for a deferred command | fixed |
 | [B3373](bugs/bug-3373-members-share-tmpdir.md) | Two members share a scratch file | fixed |
+| [B3374](bugs/bug-3374-two-copies-of-a-disk.md) | Two copies of one disk image are not always refused | fixed |
 | [B3400](bugs/bug-3400-dead-fabric-is-restored-for-ever.md) | A dead fabric is restored for ever | fixed |
 | [B3401](bugs/bug-3401-senders-fabric-is-blamed-on-receivers.md) | A sender's broken fabric is blamed on the receivers | fixed |
 | [B3402](bugs/bug-3402-restore-waits-on-a-full-spare.md) | A restore waits on a spare whose own disk is full | fixed |
@@ -953,12 +954,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3442](bugs/bug-3442-refused-from-loses-the-newest-commit.md) | A refused `--from N` on other nodes loses the newest commit | fixed |
 | [B3443](bugs/bug-3443-confirm-spans-two-segments.md) | `confirm` vouches for the next segment's unsaved work | fixed |
 | [B3444](bugs/bug-3444-commands-answer-for-a-job-that-was-given-up.md) | Commands answer for a job that `--fresh` has given up | fixed |
-| [B3445](bugs/bug-3445-runtime-among-scratch-files.md) | After an upgrade, the kept runtime lies among the job's scratch files | open |
+| [B3445](bugs/bug-3445-runtime-among-scratch-files.md) | After an upgrade, the kept runtime lies among the job's scratch files | fixed |
 | [B3446](bugs/bug-3446-prune-frees-nothing-in-the-archive.md) | `prune` frees nothing in the archive | fixed |
 | [B3447](bugs/bug-3447-running-job-passes-for-finished.md) | With a full archive, a running job passes for finished | fixed |
 | [B3448](bugs/bug-3448-new-job-with-the-old-build.md) | After a refusal and an upgrade, the next job runs with the old build | open |
 | [B3449](bugs/bug-3449-settle-after-at-a-resume.md) | `--settle-after` that is added at a resume is ignored at first | fixed |
-| [B3450](bugs/bug-3450-settled-file-stops-the-retry.md) | Taking a settled file stops `--retry` and `--from` | open |
+| [B3450](bugs/bug-3450-settled-file-stops-the-retry.md) | Taking a settled file stops `--retry` and `--from` | fixed |
 | [B3451](bugs/bug-3451-suspend-returns-0-without-the-note.md) | `suspend` returns 0 for a snapshot that the archive does not offer | fixed |
 | [B3452](bugs/bug-3452-remade-directory-hides-a-file.md) | After a loss, a rank does not see a file that it has just moved into place | fixed |
 | [B3460](bugs/bug-3460-redone-work-uses-a-renamed-directory.md) | On NFS, redone work could write into a directory that another machine had renamed | fixed |
@@ -973,7 +974,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3521](bugs/bug-3521-follower-starves.md) | A follower of the log starves while a snapshot waits for it | fixed |
 | [B3522](bugs/bug-3522-each-log-shows-all-lines.md) | After a resume, each command's log shows all of the job's lines | fixed |
 | [B3523](bugs/bug-3523-own-writes-to-the-log.md) | The job does not read back what it has itself written to its log | fixed |
-| [B3524](bugs/bug-3524-fortran-reads-the-lost-log.md) | A plain Fortran `open` reads the lost work's log | open |
+| [B3524](bugs/bug-3524-fortran-reads-the-lost-log.md) | A plain Fortran `open` reads the lost work's log | fixed |
 | [B3525](bugs/bug-3525-completion-repeats-a-line.md) | Completing a batch job's file repeats a line | fixed |
 | [B3526](bugs/bug-3526-open-log-loses-the-run.md) | A snapshot at which the job has its log open cannot be restored | fixed |
 | [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
@@ -985,13 +986,16 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3543](bugs/bug-3543-colleagues-link-above.md) | A run below a colleague's link cannot be renamed | fixed |
 | [B3544](bugs/bug-3544-plan-is-another-mount.md) | Under `plan`, the working directory is another mount | open |
 | [B3545](bugs/bug-3545-find-sees-nothing-after-a-move.md) | After a move, `find $PWD` and `tar $PWD` see nothing | fixed |
-| [B3546](bugs/bug-3546-next-job-writes-into-the-original.md) | A member's next job writes into the original | open |
+| [B3546](bugs/bug-3546-next-job-writes-into-the-original.md) | A member's next job writes into the original | fixed |
 | [B3547](bugs/bug-3547-second-move-forgets-a-name.md) | Moving a later job drops the names of the earlier one | fixed |
-| [B3548](bugs/bug-3548-relative-link-by-the-old-name.md) | A copy's relative link is dead, or leads to the original | open |
+| [B3548](bugs/bug-3548-relative-link-by-the-old-name.md) | A copy's relative link is dead, or leads to the original | fixed |
 | [B3549](bugs/bug-3549-chain-of-links.md) | A chain of two links has a whole copy refused | fixed |
 | [B3560](bugs/bug-3560-loops-tar-is-cut-short.md) | A `tar` in a loop on the line of `--beside` was killed at the job's end | fixed |
 | [B3561](bugs/bug-3561-saved-command-runs-again.md) | A command whose work was committed ran again on a spare | fixed |
 | [B3562](bugs/bug-3562-job-never-ends-for-a-fed-script.md) | The job never ended if a command of `--beside` read a pipe | fixed |
 | [B3563](bugs/bug-3563-touch-aborts-snapshots.md) | One `touch` of the program aborts a row of snapshots | fixed |
-| [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | open |
+| [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | fixed |
+| [B3640](bugs/bug-3640-copy-at-the-originals-path.md) | A copy at the original's own path takes its archive | fixed |
+| [B3641](bugs/bug-3641-deferred-suspend-waits-for-itself.md) | A deferred `cutline suspend` waits for itself | fixed |
+| [B3642](bugs/bug-3642-cure-for-a-taken-name-fails.md) | A moved run that has written by its taken name cannot be resumed | fixed |
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |

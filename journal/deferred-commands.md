@@ -33,6 +33,21 @@ snapshot could otherwise list the directory before `gzip` has made one file, and
 **A wrong guess about B3193.** Waiting for the journal's trimming still failed in three runs of five. The archive's note made the call due late in the
 same decision, so its order went out before the work had been vouched for.
 
+## Whose change was it?
+
+The comparison also finds what other programs do meanwhile. An input that was delivered during a command travelled from then on, and replaced a newer one on the spare (B3564).
+
+| Option | Verdict |
+|---|---|
+| Trace the command, by `ptrace` or a filter | Either takes set-user-ID away from `mail`. Without root, `fanotify` does not name the process. |
+| Never carry a change to an input | `rm forcing` and `echo >>sent` would be lost in silence, as in B3102. |
+| Stop at any spare that has another version | Each node's own monitoring log would stop the job. |
+| **Leave what the spare has been given since, and doubt it** | Chosen. As in d929322e, the job stops only if the ranks use the file. |
+
+A spare's file is replaced if it is older than the command by its time of change, has the hash from before the command, or is the version that the block itself left there. The hash is needed since a
+new allocation stages its inputs anew. The block's own version is needed since the removal of a pin moves that time. So the rule relies on the nodes' clocks differing by less than the time from a
+command's start to the next delivery. A new file that was delivered during a command is still cleaned from a disk that the block has left. A block that comes there and uses it stops.
+
 ## A directory that has gone
 
 The nearest one that is left would give `rm *` the wrong files, and making the old one again would upset a job that makes it too. So the command gets an

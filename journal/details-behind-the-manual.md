@@ -142,4 +142,4 @@ In a swap, Open MPI's C library and `mpif.h` bindings are replaced together, sin
 - **B1668.** On a file server, once redone work has been saved, cutline misses another machine's edit of mapped bytes, and an append to a log whose writers have raced.
 - **B1669.** A resume after a power cut can undo a script's change. That happens if the change puts the time back or concerns only the owner's mode bits (other than `chmod a-w`), if the job was writing the file as the power went, or if the file [has no lasting seal](../docs/design/receipts.md#seals).
 - **B2207.** On a GPFS whose file times lag (`-E no`), an edit that keeps the size can be missed in a large or open input. A command that works in or names such a place is refused, and others are warned. Use `-E yes`.
-- **B1104, B1990.** `--from` and `--step-back` can discard the newer commits and then stop at a spare's wrong copy of an open input, if that had no hash yet or the spare could not get its piece beforehand. The older commit is intact. Put a true copy there.
+- **B1104, B1990.** `--from` and `--step-back` can discard the newer commits and then stop at a spare's wrong copy of a file that the job only looks at or lists. The older commit is intact. Put a true copy there.

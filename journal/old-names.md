@@ -25,11 +25,15 @@ The price is that `cp -a spinup member` alone no longer resumes. The message and
 
 Only the third loses no data. `spinup` leads to `.spinup.cutline/here`, and `here` exists while a command runs. Each command leaves a mark beside it, and the last one to go removes it.
 Locks were rejected for that, since Lustre's may hold on one client only. After a kill the link leads to the run until the job next stops.
-While a command runs, the old name is a way to the run, and nothing short of a namespace changes that. If the name is taken away then, the next snapshot or the end notices. The job is rolled back, which cleans the other directory, and stops with 65.
+While a command runs, the old name is a way to the run, and nothing short of a namespace changes that. If the name is taken away then, a rank stops the job with 65 before it changes anything under that name. If it only reads there, the next snapshot or the end notices.
+At first a rollback cleaned the other directory afterwards. But the next resume repeated that rollback, and so put a directory in the place of the link (B3642).
 
 Since the name goes dead, the job's own symbolic links that hold it are given the new path, at the move or when they are made. Either text leads to the same file then.
 
 The note for later jobs first lay in the run's directory, where ten tests found it as a file that `mpirun` does not leave. It now lies beside the directory.
+
+The names belong to the directory, and not to the job that was moved. At first only the command read the note, so the nodes checked nothing for a later job (B3546). Now one list serves the checks and the links,
+whether those are absolute or relative (B3548).
 
 ## Ensembles, and sites without user namespaces
 Making `here` is one atomic step, so copies take turns without any further command. With `spinup.switch`, each makes `here` on a tmpfs in its own mount namespace.
@@ -39,6 +43,7 @@ If a child finds namespaces forbidden, the copies take turns. `plan` then stops,
 
 All copies have the same process ids. A directory of its own behind the path of `$TMPDIR` was rejected, since it hides what a script has staged there.
 So on one machine the first copy claims `$TMPDIR` by a link to its journal, which lapses by itself, and another copy needs another directory.
+The ranks cannot be led out of a shared `$TMPDIR`, so there each name is claimed by itself (B3373). Doing so in every directory was rejected, since members may well append to one summary.
 
 ## One identity
 A directory is the one that ran if it and its journal have the listed inode identities. Any other is a copy, even at the old path, and is named after its own journal's identity.
@@ -50,4 +55,4 @@ This is decided in `take_in`, before the start decision, and is not a row of tha
 ## Checking a copy
 The listing rehearses the rollback, and records an obstacle if another program had a part in the work after the cut. Files that this work has read or changed must arrive as they were.
 Outputs are hashed on several threads for two seconds, with no limit on the bytes. Hashing all would hold up every suspension for the sake of the few that are copied.
-The rest is compared with the original, which is found by its identity beside the old name. That reads both once. Without an original it takes `--resume`.
+The rest, and any unread input without a hash, is compared with the original, which is found by its identity beside the old name. That reads both once. Without an original it takes `--resume`.

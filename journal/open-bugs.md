@@ -57,7 +57,7 @@ It goes strictly by what the bug's page shows:
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
 | [B1010](polls-and-the-pause.md) | not reached | Partly fixed. Rare polls, listings and a steering file that exists are left. |
 | [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, narrow the rest; neither has run on NFS. |
-| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |
+| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A spare's file that the redone work only looks at or lists. No piece records those, and refusing at every difference would stop most steps back. |
 | [B1130](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | **tried and failed** | A write to a file that is linked across the edge of `$TMPDIR` ends the job with 2. One rough attempt failed. |
 | [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | More than 512 notes without room, or a file system that cannot set blocks aside. No reserve holds any number. |
@@ -107,14 +107,13 @@ It goes strictly by what the bug's page shows:
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
-| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Unread inputs without a checksum. |
 | [B2781](copies-delay-messages.md) | **tried and failed** | Slower copies removed most long waits, but tripled L and gained no clear goodput. It has no test. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | not reached | A copy beside the log that is set aside would keep the lines. It is not built. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
-| B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3373, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
+| B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
 | B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
-| B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524, B3544, B3546, B3548, B3564 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
+| B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3422, B3448, B3544 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
 | B3136, B3223, B3224, B3227, B3228, B3231, B3280, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
 | B3001, B3002, B3024, B3363, B3364, B3473 | not reached | No fix has been built, and the project has no case for them yet. |

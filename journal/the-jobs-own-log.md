@@ -26,11 +26,17 @@ its block's preparation to its block's cut. The nodes that serve lines need to k
 
 A job that never reads its output pays one `statx` for each open for reading. A rank's mere look at the file, as by `ls -l`, begins no view, since 500 blocks would otherwise each fetch all lines.
 
+## Opened for writing too
+Fortran opens for reading and writing unless it is told otherwise (B3524). Such an open gets the view for reading only, by a second name that says which file was meant. A write then fails, and only that failure
+makes the library look. It puts the real file at the descriptor and repeats the call, so other writes cost nothing. The view's end stands for the real file's end.
+A flag on the descriptor was the first idea for the mark, but it cannot name one of several files.
+
 ## A wrong guess
 The file was first known by its path. A command that is started with its output open and then enters a container sees that file under another path. It is now known by its inode and the last part of its name.
 
 ## What is left
 - The view lacks cutline's own messages, and whatever other programs add to the file once the job has begun.
+- A descriptor that has taken an exclusive lock is the real file's, even if it then only reads. Copies of a view's descriptor that all write follow each other only by their first writes.
 - A rank that only looks at the file, on a node without a view, sees the real size and time.
 - With a script's own `srun cutline run`, only the node of that `srun` finds the file. Behind a filter other than `tee`, none does. The file is then an input, as before.
 - Nothing was timed, and the largest job that has used a view had four nodes.

@@ -20,7 +20,12 @@ without a hash counts, and `--resume` excuses only an edit in place, as it does 
 
 **A block that is to move.** Its new host compares its own copy of each open input, unless the piece brings that file (`find_false_copy`). A false copy refuses the older commit, although another spare may have a true one.
 
-**Left.** A copy of the same size is compared only by the restore if the input had no hash yet, or if the host cannot read the piece before. The job then stops with the older commit intact, and names the file.
+An input without a hash is held against the inventory's, and with none at all it is refused, as in the restore. The host also gets the newest piece, and compares its copies of the inputs that the work in
+between has read, renamed or removed.
+
+**Left.** No piece records what a block has merely looked at or listed on its first machine. A spare that lacks such a file stops the redone work, with the older commit intact
+(`open/b1104_spare_lacks_a_file_that_is_only_looked_at.py`). Refusing at every difference from the inventory was weighed and not built: a spare lacks all that earlier segments have left on the lost
+node, so few steps back would pass. A host whose own copy of the piece turns out to be damaged, with no archive to read, compares nothing either.
 
 **Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
 `fixed/b1104_going_back_stops_at_a_taken_file.py` has the taken file, and `so_it_is_at_what_has_been_changed_or_taken_on_a_machines_own_disk` one on an own disk.

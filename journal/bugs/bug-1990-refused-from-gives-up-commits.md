@@ -24,8 +24,8 @@ the two kinds of identity are different hashes, and a view sees only one incarna
 **An own disk's rollback** is now tried like the shared one, and any refusal that needs the user keeps the newer commits. That also refuses some cases in which a spare could have taken the block.
 The test is `so_it_is_at_a_false_copy_of_an_open_input_and_at_an_own_disk_that_cannot_be_rolled_back`.
 
-**A host that cannot get its piece** does not refuse the older commit, since one failed copy would then end a `--step-back`. Another node has read that piece to its last byte, and the restore tries on or takes a spare.
-The simulator's `a_host_that_cannot_get_its_piece_leaves_a_commit_that_is_restored_once_it_can` has full disks.
+**A host that cannot get its piece** was first passed over, since one failed copy would otherwise end a `--step-back`. That left its inputs uncompared. It now reads the archive's copy if there is one, and is
+otherwise waited for, or replaced by another spare, as in a restore. A refusal after 90 s was tried first, and the simulator's oracle rightly called that needless. Its `the_newest_commit_stays_until_some_spare_has_got_its_piece_of_the_older` and `a_host_that_cannot_get_its_piece_leaves_a_commit_that_is_restored_once_it_can` have full disks.
 
 **Tests.** `fixed/b1990_going_back_stops_at_an_edited_output.py`, `tests/known-issues/fixed/b1990_refused_from_gives_up_the_commits.py`, `so_it_is_at_an_input_that_the_user_has_changed_since_and_not_at_those_that_the_job_has`,
 `so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited`, and the simulator's `each_host_reads_its_own_piece_before_the_newest_commit_is_given_up` and `a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_commit`.

@@ -10,6 +10,6 @@
 
 **Not chosen.** The device number, which is also the `f_fsid` of XFS, may change at a reboot. XFS gives its root a finer time, and does not mount two copies of one image unless it is told to.
 
-**Left as it is.** The refusal compares mount points, so it misses a copy of the disk on which the job changes only what lies below its working directory.
+That refusal compared mount points, and missed a copy of the working directory's own disk. See [B3374](bug-3374-two-copies-of-a-disk.md).
 
 **Tests.** `twin_disks.rs`.

@@ -1,4 +1,4 @@
-# B3450: Taking a settled file stops `--retry` and `--from` (open)
+# B3450: Taking a settled file stops `--retry` and `--from` (fixed)
 
 **Found by** independent testing of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The replay of a listing asks about every name that has gone, whether or not it was settled.
 
-**Fix.** None yet.
+**Fix.** Once a script has asked, an output that has gone from a listing is replayed without the question, as in any other restore.
 
-**Test.** `open/b3450_taking_a_settled_file_stops_the_retry.py`.
+**Test.** `fixed/b3450_taking_a_settled_file_stops_the_retry.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They go by the note.
 
-**Test.** None in the project, since the window is a race.
+**Test.** `a_suspension_is_archived_only_with_its_pieces_and_its_note` in `user_requests.rs`. The window itself is a race.

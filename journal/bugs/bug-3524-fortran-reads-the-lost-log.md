@@ -1,4 +1,4 @@
-# B3524: A plain Fortran `open` reads the lost work's log (open)
+# B3524: A plain Fortran `open` reads the lost work's log (fixed)
 
 **Found by** independent testing of the fixes to the job's own log.
 
@@ -6,6 +6,6 @@
 
 **Cause.** gfortran opens for reading and writing, and only an open for reading gets a view.
 
-**Fix.** None yet. Such an open could get the view too, and be led to the real file at its first write.
+**Fix.** Such an open gets the view too, for reading only. The first write then fails, so the descriptor is given the real file and the write is made again. See [the design](../the-jobs-own-log.md#opened-for-writing-too).
 
-**Test.** `open/b3524_fortran_reads_the_lost_works_log.py`.
+**Test.** `fixed/b3524_fortran_reads_the_lost_works_log.py`, and `fixed/b3524_log_is_written_through_its_view.py` for the writes.

@@ -6,4 +6,4 @@
 
 **Fix.** It now respects one.
 
-**Test.** The tester's script, which is not part of the project.
+**Test.** `no_copy_uses_the_temporary_files_of_a_suspended_one` in `tests/tests/lifecycle/moving.rs`.

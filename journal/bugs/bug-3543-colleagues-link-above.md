@@ -6,4 +6,4 @@
 
 **Fix.** One above the name is refused only where anybody could have made it.
 
-**Test.** The tester's script, which is not part of the project.
+**Test.** `a_colleagues_link_is_followed_above_the_old_name_unless_anybody_could_have_made_it` in `run/moving/old_names.rs`.

@@ -1,4 +1,4 @@
-# B3546: A member's next job writes into the original (open)
+# B3546: A member's next job writes into the original (fixed)
 
 **Found by** independent testing of moved runs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Each snapshot checks only the job's own old names, and not those that it has from an earlier job's note.
 
-**Fix.** None yet.
+**Fix.** The old names belong to the directory. Every node reads the note itself, and treats those names as it does the job's own: in the checks, and in the links that a rank makes.
 
-**Test.** `open/b3546_next_job_writes_into_the_original.py`.
+**Test.** `the_old_names_belong_to_the_directory_and_its_links_go_by_none_of_them` in `tests/tests/lifecycle/moving.rs`, and `fixed/b3546_next_job_writes_into_the_original.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** A move takes it along.
 
-**Test.** The tester's script, which is not part of the project.
+**Test.** `the_old_names_belong_to_the_directory_and_its_links_go_by_none_of_them` in `tests/tests/lifecycle/moving.rs`.
