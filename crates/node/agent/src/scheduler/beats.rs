@@ -5,6 +5,8 @@
 //! the reasons.
 
 use cutline_guest::background::phase;
+use cutline_polled::Writes;
+use std::mem::replace;
 use std::time::Duration;
 
 /// Every beat is at the start of a slot.
@@ -17,34 +19,57 @@ const OWED_BYTES: usize = 1 << 20;
 const SPACING_MAX: f32 = 8.0;
 /// A disk that would take more than a ration in each slot gets up to so many.
 const RATIONS_MAX: f32 = 2.0;
-/// Within this factor, a latency differs by chance. It is then averaged over many beats, so that like nodes keep the same ones.
-const SCATTER: f32 = 2.5;
-const STEADY_BEATS: f32 = 12.0;
-const CHANGING_BEATS: f32 = 3.0;
+/// The disk's speed is averaged over so many beats, so that like nodes keep the same ones. Its queue is averaged over fewer.
+const SPEED_BEATS: f32 = 12.0;
+const QUEUE_BEATS: f32 = 3.0;
+/// For each beat's worth of writes that the queue is short of one, the beats come quicker by this share.
+const CORRECTION: f32 = 0.2;
+/// A disk that was idle at so many beats in a row is quicker than we know. Each then shortens the spacing by this factor.
+const IDLE_BEATS_MIN: u32 = 3;
+const IDLE_FACTOR: f32 = 0.8;
 
 /// One node's.
 pub(super) struct Beats {
     /// The mean time in which the disk is to get one ration from each thread, in slots.
     spacing: f32,
     next: Duration,
+    disk: Option<Disk>,
+}
+
+/// What the beats have shown of it.
+#[derive(Default)]
+struct Disk {
+    looked_at: Duration,
+    writes: Writes,
+    /// Means for one beat: the time since the last, what a ration from each thread came to, and what had been written and not.
+    slots: f32,
+    given_bytes: f32,
+    written_bytes: f32,
+    queued_bytes: f32,
+    idle_beats: u32,
 }
 
 impl Beats {
     pub(super) const fn new() -> Self {
-        Self { spacing: 1.0, next: Duration::ZERO }
+        Self { spacing: 1.0, next: Duration::ZERO, disk: None }
     }
 
-    /// The first that asks after a beat settles the next one, for all.
-    ///
-    /// Beats that are as far apart as a write waits keep between one and two rations of each thread in the disk's queue. The disk
-    /// then never rests, and no thread lacks a buffer.
-    pub(super) fn next(&mut self, now: Duration, write_latency: impl FnOnce() -> Duration) -> Duration {
-        // The job's time may jump.
-        if self.next <= now || self.next > now + SLOT.mul_f32(2.0 * SPACING_MAX) {
-            // A write ends between two looks, and counts only until the first.
-            let wanted = (write_latency().div_duration_f32(SLOT) + 0.5).clamp(1.0 / RATIONS_MAX, SPACING_MAX);
-            let is_near = (1.0 / SCATTER..SCATTER).contains(&(wanted / self.spacing));
-            self.spacing += (wanted - self.spacing) / if is_near { STEADY_BEATS } else { CHANGING_BEATS };
+    /// The first that asks on or after a beat settles the next one, for all.
+    pub(super) fn next(&mut self, now: Duration, writes: impl FnOnce() -> Writes) -> Duration {
+        // The last beat may have been another snapshot's, and the job's time may jump.
+        let is_recent = now.abs_diff(self.next) <= SLOT.mul_f32(2.0 * SPACING_MAX);
+        if self.next <= now || !is_recent {
+            let (writes, rations) = (writes(), self.rations());
+            self.spacing = match self.disk.as_mut().filter(|_| is_recent) {
+                Some(disk) => {
+                    disk.look(now, writes, rations);
+                    disk.spacing().clamp(1.0 / RATIONS_MAX, SPACING_MAX)
+                }
+                None => {
+                    self.disk = Some(Disk { looked_at: now, writes, slots: 1.0, ..Disk::default() });
+                    1.0
+                }
+            };
             self.next = first_beat_after(now, self.spacing);
         }
         self.next
@@ -53,6 +78,32 @@ impl Beats {
     /// How many rations a dose has.
     pub(super) fn rations(&self) -> f32 {
         self.spacing.recip().max(1.0)
+    }
+}
+
+impl Disk {
+    fn look(&mut self, now: Duration, writes: Writes, rations: f32) {
+        let (then, before) = (replace(&mut self.looked_at, now), replace(&mut self.writes, writes));
+        let blend = |mean: &mut f32, new: f32, beats: f32| *mean += (new - *mean) / beats;
+        let queued_bytes = writes.begun_bytes - writes.ended_bytes;
+        blend(&mut self.slots, now.abs_diff(then).div_duration_f32(SLOT), SPEED_BEATS);
+        blend(&mut self.given_bytes, (writes.begun_bytes - before.begun_bytes) as f32 / rations, SPEED_BEATS);
+        blend(&mut self.written_bytes, (writes.ended_bytes - before.ended_bytes) as f32, SPEED_BEATS);
+        blend(&mut self.queued_bytes, queued_bytes as f32, QUEUE_BEATS);
+        self.idle_beats = if queued_bytes == 0 { self.idle_beats + 1 } else { 0 };
+        if self.idle_beats >= IDLE_BEATS_MIN {
+            self.slots = (self.slots * IDLE_FACTOR).max(1.0 / RATIONS_MAX);
+        }
+    }
+
+    /// The time that it takes for a beat's writes, corrected so that each beat finds those of one other still waiting. The disk
+    /// then never rests, and no thread lacks a buffer.
+    fn spacing(&self) -> f32 {
+        if self.given_bytes.min(self.written_bytes) < 1.0 {
+            return 1.0;
+        }
+        let haste = 1.0 + CORRECTION * (1.0 - self.queued_bytes / self.given_bytes);
+        self.slots * self.given_bytes / self.written_bytes / haste.max(0.5)
     }
 }
 
@@ -78,7 +129,7 @@ pub(super) struct Dose {
 impl Dose {
     /// Counts a step of so many bytes, and returns whether the thread should now rest.
     pub(super) fn is_over(&mut self, now: Duration, bytes: usize, ration_bytes: usize) -> bool {
-        if std::mem::replace(&mut self.slot_end, next_slot(now)) != self.slot_end {
+        if replace(&mut self.slot_end, next_slot(now)) != self.slot_end {
             self.moved_bytes = 0;
         }
         self.moved_bytes += bytes;
@@ -111,39 +162,45 @@ mod tests {
         }
     }
 
-    /// The disk takes four writes for each ration, one after the other, and changes its speed now and then.
+    /// Each beat brings four writes, as far as fourteen buffers allow. The disk takes one after the other, and changes its speed.
     #[test]
     fn the_beats_keep_a_disk_busy_and_its_queue_short() {
-        let (mut beats, mut now, mut latency) = (Beats::new(), Duration::ZERO, Duration::ZERO);
-        let (mut writes, mut looked_at) = (VecDeque::<[Duration; 2]>::new(), now);
-        for ration_ms in [20, 110, 27, 64, 18, 45] {
-            let (write_time, mut busy, mut since) =
-                (Duration::from_millis(ration_ms) / 4, Duration::ZERO, now);
+        const BYTES: u64 = 2 << 20;
+        let (mut beats, mut now, mut ends) = (Beats::new(), SLOT * 8000, VecDeque::new());
+        let mut writes = Writes::default();
+        for beat_ms in [20, 110, 27, 64, 18, 45] {
+            let (write_time, mut since) = (Duration::from_millis(beat_ms) / 4, (now, 0));
             for beat in 0..300 {
-                while let Some([began, _]) = writes.pop_front_if(|[_, ends]| *ends <= now) {
-                    latency = (latency * 7 + looked_at.saturating_sub(began)) / 8;
+                while ends.pop_front_if(|end| *end <= now).is_some() {
+                    writes.ended_bytes += BYTES;
                 }
-                if beat == 40 {
-                    (busy, since) = (Duration::ZERO, now);
+                if beat == 50 {
+                    since = (now, writes.ended_bytes);
                 }
-                assert!(beat < 40 || writes.len() <= 10, "{} writes wait at {ration_ms} ms", writes.len());
-                for _ in 0..(14 - writes.len()).min(4) {
-                    writes.push_back([now, writes.back().map_or(now, |it| it[1]) + write_time]);
-                    busy += write_time;
+                assert!(beat < 50 || ends.len() <= 10, "{} writes wait at {beat_ms} ms", ends.len());
+                let next = beats.next(now, || writes);
+                for _ in 0..(14 - ends.len()).min(4) {
+                    ends.push_back(*ends.back().unwrap_or(&now) + write_time);
+                    writes.begun_bytes += BYTES;
                 }
-                (looked_at, now) = (now, beats.next(now, || latency));
+                now = next;
             }
-            let share = busy.div_duration_f32(now - since);
-            assert!(share > 0.9, "the disk was busy for {share} at {ration_ms} ms");
+            let busy = write_time * ((writes.ended_bytes - since.1) / BYTES) as u32;
+            assert!(busy > (now - since.0).mul_f32(0.95), "the disk was busy for {busy:?} at {beat_ms} ms");
         }
     }
 
     #[test]
-    fn all_threads_get_the_same_beat_and_none_waits_for_a_clock_that_has_jumped() {
-        let (mut beats, now) = (Beats::new(), SLOT * 8000);
-        let next = beats.next(now, || SLOT * 100);
-        assert!(next > now + SLOT && beats.next(now + SLOT, || Duration::ZERO) == next);
-        assert!(beats.next(now / 2, || SLOT * 100) <= now / 2 + SLOT.mul_f32(SPACING_MAX));
+    fn all_threads_get_the_same_beat_and_neither_a_hung_disk_nor_a_jump_of_the_clock_puts_it_far_off() {
+        let (mut beats, mut now) = (Beats::new(), SLOT * 8000);
+        for beat in 0..2000 {
+            let writes = Writes { begun_bytes: beat.min(9) << 20, ended_bytes: beat.min(5) << 19 };
+            let next = beats.next(now, || writes);
+            assert!(next > now && next <= now + SLOT.mul_f32(SPACING_MAX));
+            assert_eq!(beats.next(next - SLOT / 2, || unreachable!()), next);
+            now = next;
+        }
+        assert_eq!(beats.next(SLOT * 3, Writes::default), SLOT * 4);
     }
 
     #[test]
