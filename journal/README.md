@@ -119,6 +119,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
 | [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [sealing-once](sealing-once.md) | Encrypting each byte once, in the clone, and what the doses cost after that |
+| [rations](rations.md) | Equal doses on every core, and why L seemed to alternate |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
