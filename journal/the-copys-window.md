@@ -40,12 +40,13 @@ At 1 Gbit/s the model's switch cuts every packet into frames, and handling those
 | Follow the measured delay | The receiver's own measure includes delayed acknowledgements, so it is longest when the link is idle. |
 | Share it among the busy connections only | Built first. After a stall all of them started again with the whole window each, which is nine times too much. |
 
-Only the last of these was run. The best rate never falls, so the window cannot collapse, and it stops growing when the link is full. An uplink that is shared four ways gives a queue four times as long, which is about a millisecond.
+Only the last of these was run. The best rate never falls, so the window cannot sink, and it stops growing when the link is full. An uplink that is shared four ways gives a queue four times as long, which is about a millisecond.
 
 **The round trip** is the kernel's mean, but at most three times its least. The mean alone was 1.5 ms on a busy machine whose least was 0.08, and the window was then four times too large.
 
 **Others' traffic starved it.** With ranks that fill the link by themselves, a snapshot took 36 s for 7. So a copy that gets less than a quarter of its best rate doubles its window every half second, for as long as that makes it 1.4 times faster.
-The same job then took 9 and 15 s. Both were timed on a busy machine.
+The same job then took 9 and 15 s. Both were timed on a busy machine. That was not enough: behind a queue that is full from the first byte, the best rate is itself the starved one
+([B3661](bugs/bug-3661-a-copy-crawls-behind-a-full-queue.md)). So a copy under 60 MB/s does the same. Copies that share an uplink which leaves each of them less than that fill its queue, as they did before.
 
 **The kernel forgets the bound,** not only when a read makes it tune the buffer, but also when the packets grow. That happens with every connection's first full packet, while the reader may be asleep. A test showed a window of 2 MB.
 So the first 64 KB are read at once, and the bound is set again after each read. With jumbo frames a trial still saw it lapse about once in 20 MB, on one connection and until its next dose.

@@ -14,6 +14,8 @@ const SPAN_MIN: Duration = Duration::from_millis(12);
 const TRIAL: Duration = Duration::from_millis(512);
 /// Other traffic that fills the queue would starve a small window. The copy insists on this share of its best rate.
 const SHARE_MIN: f64 = 0.25;
+/// If that queue has been there all along, the best rate says nothing. So it also insists on half of the slowest common link.
+const BYTES_PER_SECOND_MIN: f64 = 60e6;
 /// Twice the window counts as faster if it gains so much.
 const GAIN_MIN: f64 = 1.4;
 const DOUBLINGS_MAX: i32 = 10;
@@ -58,7 +60,8 @@ impl Size {
         self.trial.bytes += arrived_bytes;
         self.trial.span += span;
         if self.trial.span >= TRIAL {
-            let is_starved = self.trial.rate() < SHARE_MIN * self.best_bytes_per_second;
+            let is_starved =
+                self.trial.rate() < BYTES_PER_SECOND_MIN.max(SHARE_MIN * self.best_bytes_per_second);
             let step = if is_starved && self.is_more_faster() { 1 } else { -1 };
             let doublings = (self.trial.doublings + step).clamp(0, DOUBLINGS_MAX);
             self.last_trial = std::mem::replace(&mut self.trial, Trial { doublings, ..Trial::default() });
@@ -122,6 +125,17 @@ mod tests {
         for (link, others) in [(125e6, 4e-3), (125e6, 40e-3), (1250e6, 4e-3), (1250e6, 40e-3)] {
             let (used, _) = copy(link, 100e-6, |look| (if look < 10 { 0.0 } else { others }, 1.0));
             assert!(used > 0.2, "{link} {others}: {used}");
+        }
+    }
+
+    /// B3661.
+    #[test]
+    fn nor_does_one_that_was_full_before_the_first_bytes_came() {
+        for (link, others) in
+            [(12.5e6, 100e-3), (125e6, 4e-3), (125e6, 40e-3), (1250e6, 4e-3), (1250e6, 40e-3)]
+        {
+            let (used, _) = copy(link, 100e-6, |_| (others, 1.0));
+            assert!(used > 0.5 || used * link > 40e6, "{link} {others}: {used}");
         }
     }
 
