@@ -6,7 +6,8 @@
 
 **Cause.** The runnable copy is made in `$TMPDIR` first, under a name that listings show.
 
-**Fix.** `$TMPDIR` is now the last place, after `/var/tmp`, `/dev/shm` and `~/.cache`. The name stays, since older builds look for it in all four. A hidden name was rejected: an older build's ranks would
-still list it, and so would the batch script.
+**Fix.** The copy in `$TMPDIR` is named like an undo journal, so the ranks neither list nor change it. That holds for those of d929322e too. A script outside the job sees a hidden name.
+
+**Tried.** Making `$TMPDIR` the last place. That left 45 MB in `/var/tmp` for every build, where no batch system removes it.
 
 **Test.** `fixed/b3445_upgrade_puts_the_runtime_among_the_jobs_scratch_files.py`.

@@ -177,7 +177,7 @@ fn a_runtime_on_a_noexec_mount_is_run_from_a_copy() {
     // Every build looks for programs in `../lib`.
     let copy = fs::read_link(format!("/proc/{}/exe", job.command_pid())).unwrap();
     let prefix = copy.ancestors().nth(2).and_then(Path::file_name).unwrap();
-    assert!(prefix.to_str().unwrap().starts_with("cutline-runtime-"), "{copy:?}");
+    assert!(prefix.to_str().unwrap().contains(".runtime-"), "{copy:?}");
     job.ends_as_a_plain_run();
     unmount(job.sandbox.path("state"), UnmountFlags::DETACH).unwrap();
 }

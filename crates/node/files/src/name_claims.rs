@@ -37,7 +37,6 @@ impl NameClaims {
     }
 }
 
-/// Its name hides it from the ranks.
 pub(crate) fn directory_in(temporary: &Path, job: JobId) -> PathBuf {
     temporary.join(format!("{HIDDEN_PREFIX}{job}.claims"))
 }

@@ -104,18 +104,18 @@ pub fn is_intact(directory: &Path) -> bool {
     Runtime::open(directory).is_ok_and(|it| holds(directory, &it.manifest.digest()))
 }
 
-/// `$TMPDIR` comes last. On one machine the job uses it too, and may copy or remove all that is there.
+/// On one machine the job uses `$TMPDIR` too, and may copy or remove all that it finds. So the copy there is named like an undo
+/// journal, which the ranks of earlier builds neither see nor change either.
 fn places(digest: &str) -> impl Iterator<Item = PathBuf> {
     let name = format!("{DIRECTORY}-{}-{digest:.16}", geteuid().as_raw());
     let cache = std::env::home_dir().map(|home| home.join(".cache"));
-    let (temporary, real) = (std::env::temp_dir(), |path: &Path| path.canonicalize().ok());
-    let mut parents = Vec::from_iter(["/var/tmp".into(), "/dev/shm".into()].into_iter().chain(cache));
-    parents.retain(|it| real(it) != real(&temporary));
-    parents
+    let hidden = std::env::temp_dir().join(format!(".cutline-{digest:.16}.runtime-{}", geteuid().as_raw()));
+    let others =
+        ["/var/tmp".into(), "/dev/shm".into()].into_iter().chain(cache).map(move |it| it.join(&name));
+    [hidden]
         .into_iter()
-        .chain([temporary])
-        .filter(|it| cutline_private::is_fit_for_programs(it))
-        .map(move |it| it.join(&name))
+        .chain(others)
+        .filter(|it| it.parent().is_some_and(cutline_private::is_fit_for_programs))
 }
 
 fn in_any_place(digest: &str, store: impl Fn(&Path) -> io::Result<()>) -> io::Result<PathBuf> {
