@@ -51,6 +51,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [forking](forking.md) | What a forked child inherits |
 | [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [honest-meters](honest-meters.md) | Telling what a snapshot costs from the waits that the program has anyway |
+| [work-in-the-pause](work-in-the-pause.md) | What a rank with many files, libraries or children does while it stands still |
 | [polls-and-the-pause](polls-and-the-pause.md) | Keeping a rank that polls a file from waiting for the disk |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
@@ -90,11 +92,13 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [a-job-keeps-its-build](a-job-keeps-its-build.md) | Resuming under every later release, with no code for old formats |
 | [journal-beside-the-files](journal-beside-the-files.md), [stated-identity-and-seals](stated-identity-and-seals.md) | Which job a command means, and which directories are cutline's |
+| [links-that-are-files](links-that-are-files.md) | Records that `find -type l -delete` passes over |
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
 | [pruning](pruning.md) | Which repairs and guesses about scripts could go once there were seals and `--beside`, and why the rest has to stay |
 | [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
+| [files-at-rest](files-at-rest.md) | Seals on file servers and other disks, and the notes that a power cut could take |
 | [own-disks](own-disks.md) | The same rule on a machine's own disk, and on a spare |
 | [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |
 | [what-a-file-system-promises](what-a-file-system-promises.md) | What to sync on Lustre, GPFS and other file servers |
@@ -117,8 +121,10 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
 | [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
 | [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
+| [the-copys-window](the-copys-window.md) | How the receiver keeps a copy from filling the queues of a link, and why its sender takes no doses |
 | [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [sealing-once](sealing-once.md) | Encrypting each byte once, in the clone, and what the doses cost after that |
+| [rations](rations.md) | Equal doses on every core, and why L seemed to alternate |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
@@ -522,7 +528,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bugs/bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bugs/bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | mostly fixed |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | fixed |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B985](bugs/bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
 | [B986](bugs/bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
@@ -681,7 +687,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1600](bugs/bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |
 | [B1601](bugs/bug-1601-due-timer-is-saved-as-off.md) | A `timerfd` that was just due was saved as switched off | fixed |
 | [B1602](bugs/bug-1602-thawed-node-damages-the-originals.md) | A node that thaws damages the list of originals | fixed |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
@@ -821,6 +827,10 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2783](bugs/bug-2783-ended-block-forgets-its-files.md) | A block that ended soon after a restore hid a script's taking of its files | fixed |
+| [B2207](bugs/bug-2207-lagging-gpfs.md) | An input on a GPFS whose times lag only got a warning | fixed |
+| [B2831](bugs/bug-2831-edit-of-a-log-is-seen-early.md) | On FUSE, redone work read a script's edit of its log too early | fixed |
+| [B2832](bugs/bug-2832-redone-chmod.md) | On a file server, a redone `chmod` undid a script's | fixed |
+| [B3000](bugs/bug-3000-closed-file-with-two-writers.md) | On FUSE, a rollback undid an edit of a closed file with two writers | fixed |
 | [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | fixed |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
@@ -830,10 +840,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2782](bugs/bug-2782-a-rollback-sees-its-own-lock.md) | On NFS, a restore warned that closed files were open or locked | fixed |
-| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | open |
+| [B2781](bugs/bug-2781-the-copy-delays-the-ranks-messages.md) | The second copy delays the ranks' messages | fixed |
+| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | partly fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
+| [B3002](bugs/bug-3002-pause-leaves-out-late-messages.md) | `pause_ms_max` left out the time for which messages were late | fixed |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | fixed |
 | [B3020, B3021, B3167](bugs/bug-3020-deferred-command-of-a-copy.md) | A copy's deferred command works in the wrong directory | fixed |
 | [B3022, B3164](bugs/bug-3022-name-that-is-not-utf8.md) | A move is refused too late, or for its own log | fixed |
@@ -898,7 +910,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3206](bugs/bug-3206-older-restart-file-looks-the-newest.md) | On MooseFS, a rollback left the older restart file looking the newest | fixed |
 | [B3207](bugs/bug-3207-directory-removed-after-commit.md) | A command's removal of a listed directory stopped the next restore | fixed |
 | [B3220](bugs/bug-3220-forked-processes-do-not-fit.md) | Forked children made a commit that no restore fitted into memory | fixed by refusing |
-| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed for writes that follow one another |
+| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed but for lines that ranks append by turns |
 | [B3222](bugs/bug-3222-readers-pile-up.md) | Mapped inputs used up the descriptors | fixed |
 | [B3225](bugs/bug-3225-long-host-range.md) | A long range of hosts takes all memory | fixed |
 | [B3226](bugs/bug-3226-largest-piece-is-copied-to-all.md) | The largest piece is copied to every node | fixed |
@@ -934,6 +946,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3365](bugs/bug-3365-power-cut-after-a-commit-on-fuse.md) | On FUSE, a power cut just after a commit loses the run | fixed |
 | [B3367](bugs/bug-3367-seals-are-off-without-attributes.md) | Without `user.` attributes, seals are silently off | fixed |
 | [B3177, B3366, B3368](bugs/bug-3368-copies-in-one-dir.md) | Copies take each other's state in one `--dir` | fixed |
+| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | The pause grows with the number of open files | partly fixed |
+| [B3280](bugs/bug-3280-cost-counts-own-waits.md) | `cost_ms` counted the program's own waits | fixed |
 | [B3369](bugs/bug-3369-signal-stops-a-job-with-a-full-archive.md) | A signal stops a job whose archive is full | fixed |
 | [B3372, B3375](bugs/bug-3372-suspension-repeats-a-long-command.md) | A suspension waited too briefly or too long for a deferred command | fixed |
 | [B3373](bugs/bug-3373-members-share-tmpdir.md) | Two members share a scratch file | fixed |
@@ -966,7 +980,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3461](bugs/bug-3461-replaced-program-keeps-its-directory.md) | On NFS, a file that was replaced while cutline held it kept its directory | fixed |
 | [B3462](bugs/bug-3462-hard-links-part-in-a-rollback.md) | On a file server, a rollback parted the two names of an open output | fixed |
 | [B3472](bugs/bug-3472-borrowed-numbers.md) | A high descriptor under a low limit kept a rank with children from being saved | fixed |
-| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot takes the square of the number of open outputs | open |
+| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot took the square of the number of open outputs | fixed |
 | [B3474](bugs/bug-3474-restorer-under-a-lower-limit.md) | The restorer ran under the command's soft limit on addresses | fixed |
 | [B3480](bugs/bug-3480-command-takes-a-file-on-a-spare.md) | A deferred command that took a file on a spare stopped the run | fixed |
 | [B3510](bugs/bug-3510-old-id-reaches-a-stranger.md) | The id of a process that had ended could reach a stranger after a restore | fixed |
@@ -999,3 +1013,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3641](bugs/bug-3641-deferred-suspend-waits-for-itself.md) | A deferred `cutline suspend` waits for itself | fixed |
 | [B3642](bugs/bug-3642-cure-for-a-taken-name-fails.md) | A moved run that has written by its taken name cannot be resumed | fixed |
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |
+| [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
+| [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |

@@ -187,7 +187,8 @@ fn an_edit_that_the_job_has_written_over_shows_in_the_checksum_of_the_old_bytes(
             io::Read::read_exact(&mut &model.bytes[offset as usize..], buffer)
         };
         let (mut now, mut at_cut) = (Bytes::new(CELL_BYTES, read), Bytes::new(0, read));
-        let news = model.account.written_news(&crate::bytes::ranges(0..CELL_BYTES), (&mut now, &mut at_cut));
+        let news =
+            model.account.written_news(&crate::bytes::ranges(0..CELL_BYTES), (&mut now, &mut at_cut), false);
         assert_eq!(!news.unwrap().is_empty(), is_found);
     }
 }
@@ -212,4 +213,14 @@ fn writes_that_have_returned_take_no_memory_of_their_own_and_one_that_has_failed
         matches!(account.pieces, Spill::File(_))
             && account.made.values().map(RangeMap::len).sum::<usize>() == 2
     );
+}
+
+impl Account {
+    /// For a new file in which the job has written a 1 at each even offset.
+    pub(crate) fn of_scattered_writes(count: u64) -> Self {
+        let mut model = Model { bytes: vec![0; 2 * count as usize], ..Model::new() };
+        (0..count as usize).for_each(|it| model.write(1, 2 * it, &[1]));
+        model.account.sort();
+        model.account
+    }
 }
