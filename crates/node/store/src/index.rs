@@ -1,6 +1,6 @@
 //! What a piece holds, which is the same in every copy, and where this copy keeps it.
 
-use crate::hash::Hash;
+use crate::hash::{Hash, find};
 use crate::patch::Item;
 use crate::{CHUNK_BYTES_MAX, Result, StoreError};
 use cutline_chunk::TRAILER_BYTES;
@@ -104,7 +104,7 @@ impl Index {
     }
 
     pub(crate) fn chunk(&self, hash: Hash) -> Option<Chunk> {
-        self.by_hash.binary_search_by_key(&hash, |chunk| chunk.hash).ok().map(|found| self.by_hash[found])
+        find(&self.by_hash, hash, |chunk| chunk.hash).copied()
     }
 
     /// A chunk that the contents name.
