@@ -994,6 +994,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
 | [B3528](bugs/bug-3528-settled-files-count-as-taken.md) | After a restore, all of one block's settled files count as taken too early | fixed |
 | [B3481](bugs/bug-3481-open-directory-is-removed-by-a-command.md) | A commit could not be restored once a command had removed a directory that was open at the cut | fixed |
+| [B3610](bugs/bug-3610-peer-is-blamed-for-a-slow-sender.md) | A peer is blamed for a sender that is known to be slow | fixed |
 | [B3540](bugs/bug-3540-resume-takes-the-archive.md) | With `--resume`, a copy empties its original's archive | fixed |
 | [B3541](bugs/bug-3541-link-that-the-job-never-knew.md) | Pointing a link elsewhere stops a moved run | fixed |
 | [B3542](bugs/bug-3542-original-ignores-a-claim.md) | The original shares a member's scratch file | fixed |

@@ -42,6 +42,23 @@ fn a_slow_host_is_named_alone_and_its_ranks_are_saved_and_moved() {
     }
 }
 
+/// B3610. A further copy would share the slow link with the first.
+#[test]
+fn a_peer_is_not_blamed_for_a_host_that_is_known_to_send_slowly() {
+    let mut group = Setup { interval: Interval::Every(secs(100)), ..lasting(5, 1) }.running_under(Machine(0));
+    group.committed();
+    group.slow_down(Machine(1), Part::Link, 100);
+    group.pass(secs(15));
+    assert_eq!(named(&group), [Machine(1)]);
+    group.next_restore();
+    let blamed = group.events().iter().filter_map(|(_, event)| match event {
+        Event::Warning { message } => Some(Machine::at(message.split_once(" is slow to take a copy")?.0)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(blamed.filter(|&it| it != Machine(1))), []);
+    assert!(!group.hosts().contains(&Machine(1)));
+}
+
 #[test]
 fn a_host_whose_disk_could_never_take_its_piece_still_loses_no_work() {
     let mut group = lasting(3, 1).running_under(Machine(0));

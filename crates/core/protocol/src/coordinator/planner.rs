@@ -12,6 +12,10 @@ use crate::{
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// A copy from a host that is known to be slow gets so many times the usual patience. It is most likely late for that reason, and
+/// a second one would halve its rate.
+const SLOW_HOST_PATIENCE: u32 = 4;
+
 /// A piece of the open snapshot.
 pub(super) struct Draft {
     pub(super) name: PieceName,
@@ -256,8 +260,12 @@ impl<'a> Planner<'a> {
         for (index, transfer) in self.copies.of(draft.name).iter().enumerate() {
             let has_arrived = expected.iter().any(|holder| holder.life == transfer.order.to);
             let Some(target) = self.member(transfer.order.to).filter(|_| !has_arrived) else { continue };
+            let is_hosts_fault =
+                self.members.is_impaired(host.life) && !self.members.is_impaired(target.life);
+            let times = if is_hosts_fault { SLOW_HOST_PATIENCE } else { 1 };
             let is_late = draft.digest.is_some()
-                && self.now - transfer.ordered_at > patience(self.bytes_to_copy(draft, target))
+                && self.now - transfer.ordered_at
+                    > patience(self.bytes_to_copy(draft, target)).saturating_mul(times)
                 && (index + 1 < self.replicas
                     || self.members.is_impaired(target.life)
                     || self.members.hangs(target.life));
