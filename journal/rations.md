@@ -31,10 +31,10 @@ While the piece was written and copied, the mean was 380 and the longest 647, an
 
 | Part | Chosen | Rejected, and why |
 |---|---|---|
-| The size of a dose | A *ration* of bytes, the same for all: 3.5 MiB for a lane, and two slots for a ring. Equal work ends at the same time, and all doses end after 4 ms in any case. | A little more than the thread's own mean, as before. It is always above the disk's speed, so the buffers decide. Larger rations do not fit in a socket. |
+| The size of a dose | A *ration* of bytes, the same for all: 3.5 MiB for a lane, and two slots for a ring. Equal work ends at the same time, and all doses end after 4 ms in any case. | A little more than the thread's own mean, as before. It is always above the disk's speed, so the buffers decide. Larger rations do not fit in a socket, and were worse. |
 | When | On *beats*. Slots of 16 ms become beats in the order of their numbers with the bits reversed. So any rate can be had, and a slower node's beats are among a quicker one's. | Periods of a power of two. Like nodes on either side of a threshold cost half as much again. One rate for the job needs agreement, and would make a writer wait for a peer. |
 | How often | By the disk's measured speed, corrected so that each beat finds one other's writes in the queue | By its latency; see below |
-| The sender | A question wakes it, so it keeps to its peer's beats without knowing them. | Waking in every slot. Behind a slow disk that cost 124 ms against about 90. |
+| The sender | A question wakes it, so it keeps to its peer's beats without knowing them. | Waking in every slot; see below |
 | Room | Up to seven writes for each thread, so that none lacks a buffer, but only while a write takes under 400 ms | Always seven, which would double the ledger's wait behind a slow disk |
 
 **It was a wrong guess that the latency would do.** It is the same for all nodes on one disk, and needs no estimate. But it comes late, so the spacing oscillated, and each node out of step.
@@ -57,6 +57,20 @@ Single snapshots on the busy machine, behind a disk that took 2.4 GB/s:
 | Spacing by speed and queue (14407e8c) | None showed on one disk: 210 beats against 205, where 150 would do. The gain in the model is for separate disks. |
 | A ring has room for the libraries, and early slots are sent from memory (034e1bc6). | The sender's mean fell from 102-119 to 80-88. |
 | A clone goes back to short doses when its lead is ample (0debc362). | None showed in the noise. |
+| A name is found in an index by guessing from its value. | In a small program, a cold lookup among 65,000 fell from 2.4-3.0 to 0.9-1.2 µs. That is about 10 ms of a snapshot. |
+
+On a quiet machine, a trial build had the first two changes, with spacing by latency. These are snapshots of 8 x 1 GB behind a disk of 0.6 to 1 GB/s. Its two jobs ran before and after that of 3884f546, and tried other settings too.
+
+| Build, or setting | Mean of the copy's and the write's threads | Longest | Union outside the doses | L, s |
+|---|---|---|---|---|
+| 3884f546 | 880, 823 | 1,249, 1,160 | 301, 192 | 27.9, 27.5 |
+| Rations | 686, 651, 793 | 1,037, 996, 1,236 | 193, 119, 183 | 24.5, 23.6, 26.5 |
+| Rations of twice the size | 628, 779 | 1,218, 1,527 | 139, 216 | 23.0, 27.3 |
+| Less averaging; beats 30% closer; half a ration asked ahead | 747; 794; 735 | 1,130; 1,259; 1,120 | 194; 179; 155 | 23.2; 25.7; 26.1 |
+| The sender wakes in every slot. | 846 | 1,360 | 155 | 27.3 |
+| A full socket wakes the sender too (the disk was quicker). | 667 | 952 | 177 | 15.9 |
+
+The program's pace at rest drifted by 5%, which is 1.2 s of C over such an L, so its own meter could not rank them.
 
 ## What gained nothing
 
@@ -81,5 +95,5 @@ The same script took 10 to 15 s when its buffer was in small pages. So a ring th
 - Equal rations need equal ranks. A node whose ranks have threads still has a lane for each rank, and not for each core.
 - The disk rests during the race, which is a tenth of L behind a quick disk.
 - Unchanged memory is read back at one slot a beat, which is 130 MB/s for each rank.
-- [One slow sender](where-the-time-goes.md#what-stands-in-the-way) still gets a second order. The coordinator cannot tell which end of a late copy is slow, least of all when two nodes copy to each other.
-  It could scale its patience by how late the sender was with its own write. In the run on 500 machines that would have saved at most half of the last 9 to 15 s, so the snapshot would still have taken twice its limit.
+- [A slow sender](bugs/bug-3610-peer-is-blamed-for-a-slow-sender.md) gets a second order unless it has been named as slow. The coordinator cannot otherwise tell which end of a late copy is slow.
+  In the run on 500 machines that order cost at most half of the last 9 to 15 s, so the snapshot would still have taken twice its limit.
