@@ -72,6 +72,17 @@ On a quiet machine, a trial build had the first two changes, with spacing by lat
 
 The program's pace at rest drifted by 5%, which is 1.2 s of C over such an L, so its own meter could not rank them.
 
+**With stores in memory there is no gain in C.** These are 8 x 2 GB on the quiet machine, three jobs of each build in turn, with two snapshots each after the first. A memcpy was 0.3 to 0.6 s.
+
+| Build | C, s | Worst pace, % | L, s |
+|---|---|---|---|
+| 3884f546 | 3.3 to 4.8, median 3.8 | 44 to 46 | 13.1 to 16.9 |
+| 0debc362, which has all but the quicker lookup | 2.8 to 4.7, median 4.2 | 36 to 49 | 11.9 to 13.8 |
+| b3866de1; 49fa61aa (one job each) | 3.8, 3.8; 4.4, 4.5 | 45, 43; 31, 45 | 12.0, 12.9; 13.2, 13.8 |
+
+There each write is a copy by the thread itself, so the threads take 2.8 s and not 1.8. No ration then fits in 4 ms, and the clock ends the doses, as it did before.
+**So neither the bar for C nor that for the pace is met.** On a disk, the longest doses fell by about a tenth, where the bar needs 40%.
+
 ## What gained nothing
 
 - **A shorter time slice.** With a slice of 2 ms, the kernel lets a dose in late in 40% of periods, by about 1 ms. With 0.1 ms it is never late, but the next tick ends it in 40% of them.
@@ -92,6 +103,8 @@ The same script took 10 to 15 s when its buffer was in small pages. So a ring th
 
 ## What stands in the way
 
+- **The race.** With a quick program the pace in its worst 200 ms is 43 to 48%. A dose ends by the clock, so a clone that the kernel lets in late copies less, while all ranks lose the whole dose:
+  the clones worked for 27% of the race, and the ranks lost 45%. A shorter dose that ends as much later as it began should mend that.
 - Equal rations need equal ranks. A node whose ranks have threads still has a lane for each rank, and not for each core.
 - The disk rests during the race, which is a tenth of L behind a quick disk.
 - Unchanged memory is read back at one slot a beat, which is 130 MB/s for each rank.
