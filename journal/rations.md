@@ -104,8 +104,11 @@ The same script took 10 to 15 s when its buffer was in small pages. So a ring th
 ## What stands in the way
 
 - **The race.** With a quick program the pace in its worst 200 ms is 43 to 48%. A dose ends by the clock, so a clone that the kernel lets in late copies less, while all ranks lose the whole dose:
-  the clones worked for 27% of the race, and the ranks lost 45%. A shorter dose that ends as much later as it began should mend that.
+  the clones worked for 27% of the race, and the ranks lost 45%.
+  **It was a wrong guess that a dose should end as much later as it began.** In three snapshots of 8 x 512 MB each, on the quiet machine, the worst pace was 42 to 49% as it is, 40 to 44% so,
+  and 31 to 43% so with doses of 1.25 ms. The stores were in memory, so an early clone's writes fall in those figures too.
 - Equal rations need equal ranks. A node whose ranks have threads still has a lane for each rank, and not for each core.
+- Sealing a piece is not dosed, and each node does it at another time. That was not timed at full size.
 - The disk rests during the race, which is a tenth of L behind a quick disk.
 - Unchanged memory is read back at one slot a beat, which is 130 MB/s for each rank.
 - [A slow sender](bugs/bug-3610-peer-is-blamed-for-a-slow-sender.md) gets a second order unless it has been named as slow. The coordinator cannot otherwise tell which end of a late copy is slow.
