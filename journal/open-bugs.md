@@ -28,7 +28,7 @@ It goes strictly by what the bug's page shows:
 | [B95](bugs/bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. [The ring](ring-and-doses.md) has replaced the reserve since, and still misses half the pace. |
 | [B96](bugs/bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
 | [B100](bugs/bug-100-returning-nfs-client.md) | **tried and failed** | A late creation. A hidden directory was tried by a script, and breaks `mkdir` locks, group inheritance and `rmdir`. The page argues that no design can fence it. |
-| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | The root disk and a container's are not refused. A sync before each change survived one power cut, but in a script's trial each form of it waited over 100 ms beside a snapshot's writes, at worst 1.4 s. None was merged. |
+| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | The root disk and a container's are not refused. Four forms of syncing were built. Amid random changes the best resumed 8 times of 12, and another once gave a wrong result. None was merged. |
 | [B138](bugs/bug-138-answer-to-a-repeated-request.md) | not reached | Time no longer excuses a second answer. Another script's `confirm` still does, since no call says which script has asked, and that is the documented cure. |
 | [B139](bugs/bug-139-rmtree-across-a-cut.md) | not reached | What the inventory lacks, and a spare with other mount points. To know every number, a snapshot would have to list the whole disk. |
 | [B420](bugs/bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |

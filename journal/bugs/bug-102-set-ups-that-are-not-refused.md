@@ -61,3 +61,19 @@ that has been filled for a resume has nothing so old. The test is `so_it_is_afte
 **A limit.** If somebody removes an epoch's records, notes and those directories, and leaves the rest of the journal, nothing is left to object.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
+
+## Paying for the syncs was tried in four forms, and none was right
+
+Each was built in cutline, without the mark. A job made 40 random changes after a commit and synced some files itself; the disk was then cut off and given to `e2fsck` (`b102_power_cut_amid_random_changes.py`).
+With a journal in the file system, eight seeds of eight resumed rightly. The first form passed the simple case, so that case alone proves nothing.
+
+| Form | Resumed rightly | The others |
+|---|---|---|
+| Each record's pad or file and its directory are synced, as on other disks without order | 0 of 6 | Five blamed another program, and one met a damaged inode. |
+| No sheets, and every link is synced before it is named | 0 of 6 | The name of a removed record was still on the disk, and led to the next record that had got its inode. |
+| Likewise, and a removal is synced before the inode is free ([patch](../patches/b102-sync-each.patch)) | 1 of 6 | All blamed another program, probably since `e2fsck` had cleared names whose inodes were not written. With the cure that the message names, `--if-taken redo`, 4 of 12 were right, 7 stopped, and **one gave a wrong result with exit code 0.** |
+| The whole disk is synced before each change, and after each change of a name ([patch](../patches/b102-sync-whole.patch)) | 8 of 12 | Four blamed another program, each for the job's open log and some for other files. Half of the cuts came in the middle of the work. |
+
+Making and renaming a small file took 39 to 50 ms in the third form and 44 to 47 ms in the fourth, against 2 ms (debug builds, two runs each, on a very busy machine whose disk was nearly idle).
+The price is not what stopped them. The job's own inodes and names reach such a disk in any order too, so a durable record is not enough, and a stop that blames the wrong cause leads the user to a cure that can be wrong.
+The stop therefore stays. Next to try is the fourth form with the rules for seals and claims of a disk without order, which should end its false blame.

@@ -222,21 +222,36 @@ fn a_power_cut_does_not_undo_what_a_command_has_written_to_another_disk() {
 
 #[test]
 fn a_mount_that_hangs_holds_only_one_command_up() {
-    let sandbox = Sandbox::default();
-    if !(as_root() && mounts::go_private()) {
-        return;
+    if let Some(job) = run_beside_a_mount_that_hangs(mailer()) {
+        assert!(job.sandbox.path("counted").exists());
     }
+}
+
+/// B3680.
+#[test]
+fn nor_does_it_hold_the_job_if_a_commands_words_lead_there() {
+    let script = "../bin/cutline after-commit -- sh -c 'echo due for ../hung/run1 >>notices'";
+    if let Some(job) = run_beside_a_mount_that_hangs(
+        Workload::new(1, "sh").arg("-c").arg(script).protected().options(OPTIONS),
+    ) {
+        assert_eq!(job.sandbox.read("work/notices"), "due for ../hung/run1\n");
+    }
+}
+
+fn run_beside_a_mount_that_hangs(plan: Plan) -> Option<Job> {
+    let sandbox = Sandbox::default();
+    (as_root() && mounts::go_private()).then_some(())?;
     let [_, served, hung] = ["other", "served", "hung"].map(|it| sandbox.make_folder(it));
     let mut server = std::process::Command::new("bindfs").arg("-f").args([&served, &hung]).spawn().unwrap();
     sandbox.write("served/mark", "");
     patiently("the mount", || hung.join("mark").exists().then_some(()));
     rustix::process::kill_process(rustix::process::Pid::from_child(&server), Signal::STOP).unwrap();
-    let mut job = mailer().options("--rank-timeout 15s").start_in(sandbox);
+    let mut job = plan.options("--rank-timeout 15s").start_in(sandbox);
     let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.wait()));
     server.kill().and_then(|()| server.wait()).unwrap();
     rustix::mount::unmount(&hung, rustix::mount::UnmountFlags::DETACH).unwrap();
     assert_eq!(outcome.unwrap().exits_with(0).stderr.matches("hung does not answer").count(), 1);
-    assert!(job.sandbox.path("counted").exists());
+    Some(job)
 }
 
 /// B3112 and B3106. The command would have gone on as soon as its machine had thawed.

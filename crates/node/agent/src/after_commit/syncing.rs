@@ -7,6 +7,7 @@
 use cutline_files::WholeDisks;
 use cutline_private::kinds::{Home, Kind};
 use procfs::process::{MountInfo, Process};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsStr};
@@ -35,9 +36,11 @@ pub(super) fn sync_all(
     began: SystemTime,
     patience: Duration,
 ) -> Vec<(PathBuf, String)> {
-    let mut troubles = match Process::myself().and_then(|it| it.mountinfo()) {
-        Ok(mounts) => sync_mounts(mounts.0, patience),
-        Err(error) => vec![("/proc/self/mountinfo".into(), format!("cannot be read ({error})"))],
+    let (mut troubles, mounts) = match Process::myself().and_then(|it| it.mountinfo()) {
+        Ok(mounts) => (sync_mounts(mounts.0.clone(), patience), mounts.0),
+        Err(error) => {
+            (vec![("/proc/self/mountinfo".into(), format!("cannot be read ({error})"))], Vec::new())
+        }
     };
     let is_inside_another = |it: &Path| directories.iter().any(|top| it != *top && it.starts_with(top));
     for top in BTreeSet::from_iter(directories).into_iter().filter(|it| !is_inside_another(it)) {
@@ -49,22 +52,53 @@ pub(super) fn sync_all(
             troubles.push((top.into(), format!("cannot be synced ({error})")));
         }
     }
-    // Also those that begin in one of the `directories`, since a link may lead out of it.
-    let mut places = BTreeSet::new();
+    // A path's spelling tells only roughly where it leads. But one mount that hangs then seldom keeps another's files unsynced.
+    let mut by_mount = BTreeMap::<_, Vec<_>>::new();
     for path in named {
-        // The shell may have made the name, as from `$month.tar`, or the command may have taken it away.
-        let is_up = !troubles.iter().any(|it| path.starts_with(&it.0));
-        let Some(place) = path.ancestors().filter(|_| is_up).find(|it| it.is_dir()) else { continue };
-        if !directories.contains(&place)
-            && places.insert(place)
-            && File::open(place)
-                .is_ok_and(|it| Kind::behind(it).is_ok_and(|it| !it.syncs_whole && it.home != Home::Kernel))
-            && let Err(error) = WholeDisks::default().sync_near(place, began)
-        {
-            troubles.push((place.into(), format!("cannot be synced ({error})")));
+        let above = mounts.iter().filter(|it| path.starts_with(&it.mount_point));
+        let Some(mount) = above.max_by_key(|it| it.mount_point.as_os_str().len()) else { continue };
+        if !STUCK.lock().unwrap().iter().any(|(device, _)| *device == mount.majmin) {
+            by_mount.entry(&mount.mount_point).or_default().push(&**path);
         }
     }
+    for (point, paths) in by_mount {
+        let outcome =
+            in_child(|| sync_near(&paths, directories, began)).and_then(|it| await_child(it, patience));
+        let trouble = |error| format!("has a path among the command's words that cannot be synced ({error})");
+        troubles.extend(outcome.err().map(|it| (point.clone(), trouble(it))));
+    }
     troubles
+}
+
+/// For a child, since any look at such a path may hang. The `done` directories are left out.
+fn sync_near(paths: &[&Path], done: &[&Path], began: SystemTime) -> rustix::io::Result<()> {
+    // The shell may have made the name, as from `$month.tar`, or the command may have taken it away.
+    let places = BTreeSet::from_iter(paths.iter().filter_map(|it| it.ancestors().find(|it| it.is_dir())));
+    let needs_it = |place: &&Path| {
+        let kind = File::open(place).ok().and_then(|it| Kind::behind(it).ok());
+        !done.contains(place) && kind.is_some_and(|it| !it.syncs_whole && it.home != Home::Kernel)
+    };
+    let synced = places.into_iter().filter(needs_it).map(|it| WholeDisks::default().sync_near(it, began));
+    synced.fold(Ok(()), Result::and).map_err(|it| Errno::from_io_error(&it).unwrap_or(Errno::IO))
+}
+
+/// Gives the child up once it has not run at all for that long.
+fn await_child(child: Pid, patience: Duration) -> io::Result<()> {
+    let switches = || {
+        let status = Process::new(child.as_raw_pid()).and_then(|it| it.status()).ok()?;
+        status.voluntary_ctxt_switches.zip(status.nonvoluntary_ctxt_switches)
+    };
+    let mut alive = (switches(), Instant::now());
+    while alive.1.elapsed() < patience {
+        if let Some(outcome) = outcome_of(child) {
+            return outcome;
+        }
+        std::thread::sleep(POLL_DELAY);
+        alive = Some((switches(), Instant::now())).filter(|now| now.0 != alive.0).unwrap_or(alive);
+    }
+    let _ = kill_process(child, Signal::KILL);
+    STUCK.lock().unwrap().push((String::new(), child));
+    Err(io::Error::other("it does not answer"))
 }
 
 /// Whatever may be a path in the words of a command that runs in `directory`, also inside a line for a shell.
@@ -209,10 +243,10 @@ fn sync_any(points: &[CString]) -> rustix::io::Result<()> {
     }
 }
 
-/// `work` must make only system calls. The child keeps none of the agent's sockets, pipes and locks.
+/// `work` must take no lock but the allocator's, which `fork` frees. The child keeps none of the agent's sockets, pipes and locks.
 fn in_child(work: impl FnOnce() -> rustix::io::Result<()>) -> io::Result<Pid> {
     let descriptors_max = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(0);
-    // SAFETY: the child makes only system calls, and never returns.
+    // SAFETY: the child needs nothing that another thread may hold, and never returns.
     unsafe {
         match libc::fork() {
             0 => {
