@@ -30,6 +30,8 @@ The text is always in the bytes too, since `tar` and `rsync -a` leave attributes
 | Reading a record that is there on NFS, requests | 2 | 3 or 4 |
 
 The records of names on ext4, XFS and tmpfs were on sheets already, so a small file costs no more there. On a server it does, and so does the first write to a file after a cut.
+On FUSE (`bindfs -d`, from the difference between 10 and 30 files), making, writing and renaming one small file took 320 requests where it had taken 192. Of those, 93 change something, where 48 had.
+The newer build had that day's other changes too.
 Records that share one file for each process, as sheets do, would take two requests. That is the next thing to try. A suspension no longer walks through the journal.
 
 **What is left.** A link is still symbolic if there is no block or no descriptor for a file, and in a journal that d929322e has written. The notes then tell that records are missing, as before.
