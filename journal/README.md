@@ -1016,3 +1016,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
 | [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |
 | [B3680](bugs/bug-3680-hanging-mount-in-a-commands-words.md) | A hanging mount that a deferred command's words mention hung the job | fixed |
+| [B3681](bugs/bug-3681-purge-takes-the-signature.md) | A purge of old files took the job's signature | fixed |

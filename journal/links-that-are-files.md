@@ -10,7 +10,7 @@ A record was a symbolic link because that appears whole, the first to make it wi
 | A second name for each link, which spells its text | One more request for each. But some thirty places remove or rename links, and each would have to follow. A running job would make a second record under a deleted one's name. |
 | Named pipes for marks | One request, and no `find` takes them. `rsync -rl` drops them in silence, and `shutil.copytree` fails. Only tickets are pipes, since they are there only during a call. |
 | Regular files alone | A purge of old files spares symbolic links, and would take `created`, `cache` and `undone`. An existing test promises that such a purge costs nothing. |
-| **Regular files, and both forms for the seven kinds of link that last** | Chosen. No caller changes, and no removal needs to know. |
+| **Regular files, and both forms for the links that last** | Chosen. No caller changes, and no removal needs to know. |
 
 Only the last was built. The others were thought through.
 
@@ -18,7 +18,8 @@ Only the last was built. The others were thought through.
 On the machine's own disk the text is also in an extended attribute, which is metadata and so needs no sync. On a server the file is synced before it is named.
 The text is always in the bytes too, since `tar` and `rsync -a` leave attributes out. A mark has no text, and is made in place.
 
-**The lasting ones** (`link/lasting.rs`) are `created`, `floor`, `undone`, `damaged`, and an incarnation's `cache`, `mounts` and `gate`. They never change, so anybody may make the symbolic link again from its spare at any time.
+**The lasting ones** (`link/lasting.rs`) are `created`, `floor`, `undone`, `damaged`, and an incarnation's `cache`, `mounts` and `gate`, and also the job's signature, the fence's marks, `disk/origin` and `disk/links-in`
+([B3681](bugs/bug-3681-purge-takes-the-signature.md)). They never change, so anybody may make the symbolic link again from its spare at any time.
 
 **The price,** counted and not timed:
 
@@ -35,4 +36,5 @@ The newer build had that day's other changes too.
 Records that share one file for each process, as sheets do, would take two requests. That is the next thing to try. A suspension no longer walks through the journal.
 
 **What is left.** A link is still symbolic if there is no block or no descriptor for a file, and in a journal that d929322e has written. The notes then tell that records are missing, as before.
+A purge of old files now takes old hashes of inputs and old notes of times of change, which it used to spare.
 A pin of one of the job's own symbolic links is deleted too, but its record has the target. A ticket for a creation is symbolic, so its loss costs a warning.

@@ -16,12 +16,14 @@ server = Server(is_fuse=not CONTROL)
 pack = f"tar cf {server.top}/archive/jan.tar jan && rm jan"
 put(TOP / "pack", f"#!/bin/sh\n{pack}")
 deferred = TOP / "pack" if "hidden" in sys.argv else f"sh -c '{pack}'"
-put(TOP / "model", GATE + f"seq 200000 >jan; cutline after-commit -- {deferred}; gate 1; echo feb >feb; gate 2; echo mar >mar")
+# The second command begins only when the first counts as done.
+calls = f"cutline after-commit -- {deferred}; cutline after-commit -- touch {CUES}/packed"
+put(TOP / "model", GATE + f"seq 200000 >jan; {calls}; gate 1; echo feb >feb; gate 2; echo mar >mar")
 line = f"cutline run --dir {TOP}/dir --shared . --exclude {CUES} --interval off -n 1 {TOP}/model"
 job = Run(line)
 reach(1), ask(f"cutline snapshot --dir {TOP}/dir")
-until(lambda: os.path.exists("../archive/jan.tar") and not os.path.exists("jan"), 30) or void("the command has not run")
-time.sleep(2), release(1), reach(2), ask(f"cutline snapshot --dir {TOP}/dir").code and void("no second commit")
+until((CUES / "packed").exists, 120) and not os.path.exists("jan") or void("the command has not run")
+release(1), reach(2), ask(f"cutline snapshot --dir {TOP}/dir").code and void("no second commit")
 job.kill(), time.sleep(6), server.cut_power(), release(2)  # By then ext4 has written the names by itself.
 code = ask(line).code
 is_whole = ask("tar xOf ../archive/jan.tar jan").out == "".join(f"{i}\n" for i in range(1, 200001))

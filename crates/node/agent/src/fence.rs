@@ -203,7 +203,8 @@ fn ousted(claim: Claim) -> String {
 
 /// Makes the link unless it is there, and returns what it then says.
 fn link(journal: &OwnedFd, name: &str, text: &str) -> io::Result<String> {
-    with_retries(|| match cutline_files::link::make_at(text, std::os::fd::AsFd::as_fd(journal), name) {
+    let path = format!("/proc/thread-self/fd/{}/{name}", std::os::fd::AsRawFd::as_raw_fd(journal));
+    with_retries(|| match cutline_files::link::make_lasting(text, &path) {
         Ok(()) | Err(Errno::EXIST) => Ok(cutline_private::sync_names(journal)?),
         Err(error) => Err(error.into()),
     })

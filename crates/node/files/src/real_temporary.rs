@@ -140,7 +140,7 @@ const LINKS_IN: &str = "links-in.0.0.";
 /// For a rank that is about to make a link into `$TMPDIR` in `directory`. The next snapshot makes the note durable.
 pub(crate) fn note_link_in(shared: &Journal, directory: &Path) -> rustix::io::Result<()> {
     let note = shared.entrance().join(format!("disk/{LINKS_IN}{:016x}", hash_path(directory)));
-    match cutline_undo::link::make(directory, note) {
+    match cutline_undo::link::make_lasting(directory, note) {
         Err(rustix::io::Errno::EXIST) => Ok(()),
         made => made,
     }

@@ -10,8 +10,8 @@ mod file;
 mod lasting;
 
 pub(crate) use file::is_draft;
-pub use lasting::bring_back_if_tidied;
-pub(crate) use lasting::{SPARE, bring_back, make_lasting, spare_of};
+pub(crate) use lasting::{SPARE, bring_back, spare_of};
+pub use lasting::{bring_back_if_tidied, make_lasting, remove_lasting, rename_lasting};
 
 use crate::disk::{parent, unless_absent};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};

@@ -40,7 +40,7 @@ pub(super) fn note_origins(places: &Places, layout: &Layout) {
         text.push(parent(&journal.directory));
         if !cutline_undo::link::exists(&link) {
             let _ = cutline_private::directory(parent(&link), cutline_private::Missing::Create)
-                .and_then(|_| Ok(cutline_undo::link::make(text, &link)?))
+                .and_then(|_| Ok(cutline_undo::link::make_lasting(text, &link)?))
                 .and_then(|()| sync_path(parent(&link)));
         }
     }

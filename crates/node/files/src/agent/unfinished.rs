@@ -7,6 +7,7 @@ use super::earlier_releases::EarlierJob;
 use super::undo_log::{Journal, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use cutline_protocol::{JobId, is_io_failure};
+use cutline_undo::link;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
@@ -49,8 +50,7 @@ impl Unfinished {
     /// signs before its last look, so at least one sees the other.
     pub fn find(places: &Places) -> Option<Self> {
         let (found, command_marker) = (Self::look(places), CommandMarker::of(places));
-        let unsigned =
-            |journal: &Journal| !cutline_undo::link::exists(&command_marker.on(&journal.directory));
+        let unsigned = |journal: &Journal| !link::exists(&command_marker.on(&journal.directory));
         let journal = Layout::find(places).journal(Domain::Shared).filter(unsigned);
         let Some(journal) = journal.filter(|_| matches!(found, None | Some(Self::Neighbour(_)))) else {
             return found;
@@ -60,7 +60,7 @@ impl Unfinished {
         let found = Self::look(places);
         if !matches!(found, None | Some(Self::Neighbour(_))) {
             // This job has changed nothing, and must not be in a later one's way.
-            let _ = fs::remove_file(command_marker.on(&journal.directory));
+            let _ = link::remove_lasting(&command_marker.on(&journal.directory));
         }
         found
     }
@@ -126,17 +126,19 @@ impl Unfinished {
     pub fn disown_all(places: &Places, is_fresh: bool) -> Vec<PathBuf> {
         let disown = |signature: &Path| {
             if !is_fresh {
-                return fs::remove_file(signature);
+                return link::remove_lasting(signature);
             }
             let name = signature.file_name().unwrap_or_default().to_string_lossy();
             let mark = if name.matches('.').count() > 1 || places.command.contains('\0') {
                 GIVEN_UP.into()
             } else {
                 // The job has signed since it got these, and they would count again.
-                [GIVEN_UP, REPLACED].iter().for_each(|it| _ = fs::remove_file(signature.with_file_name(it)));
+                [GIVEN_UP, REPLACED]
+                    .iter()
+                    .for_each(|it| _ = link::remove_lasting(&signature.with_file_name(it)));
                 name.replace(SIGNATURE_PREFIX, DISOWNED_PREFIX)
             };
-            fs::rename(signature, signature.with_file_name(mark))?;
+            link::rename_lasting(signature, &signature.with_file_name(mark))?;
             signature.parent().map_or(Ok(()), sync_path)
         };
         let (mut journals, command_marker) =
@@ -270,7 +272,9 @@ impl CommandMarker {
     }
 
     fn replace_disowned(&self, journal: &Path) -> io::Result<()> {
-        let replace = |it| fs::rename(it, journal.join(REPLACED)).and_then(|()| sync_path(journal));
+        let replace = |it: PathBuf| {
+            link::rename_lasting(&it, &journal.join(REPLACED)).and_then(|()| sync_path(journal))
+        };
         self.find_in(journal, DISOWNED_PREFIX)?.into_iter().try_for_each(replace)
     }
 
@@ -286,13 +290,13 @@ impl CommandMarker {
         let mark = self.on(&journal.directory);
         // A journal that is held goes by its descriptor.
         let path = journal.directory.canonicalize().unwrap_or_default();
-        if !cutline_undo::link::exists(&mark) {
+        if !link::exists(&mark) {
             // A node that has only just started hears of the last commit too, before anybody has looked for the mark.
             let was_running = self.signed.lock().unwrap().contains(&path);
             if !was_running && is_there(&journal.directory.join(REPLACED))? {
                 return Ok(());
             }
-            match cutline_undo::link::make(SIGNATURE_FORMAT, &mark) {
+            match link::make_lasting(SIGNATURE_FORMAT, &mark) {
                 Ok(()) | Err(rustix::io::Errno::EXIST) => sync_path(&journal.directory)?,
                 Err(error) => return Err(error.into()),
             }
@@ -389,6 +393,39 @@ mod tests {
             Unfinished::require_none(&new).unwrap();
             CommandMarker::of(&old).sign(&journal).unwrap();
             assert!(is_replaced());
+        }
+    }
+
+    /// B3681 and B984.
+    #[test]
+    fn a_signature_outlasts_both_a_purge_of_files_and_a_deletion_of_links() {
+        for kind in ["f", "l"] {
+            let directory = tempfile::tempdir().unwrap();
+            let [first, second] = [1, 2].map(|job| Places {
+                job: JobId(job),
+                command: "model".into(),
+                working_folder: directory.path().into(),
+                shared: vec![".".into()],
+                ..Places::default()
+            });
+            let tidy = || {
+                let mut find = std::process::Command::new("find");
+                assert!(
+                    find.arg(directory.path()).args(["-type", kind, "-delete"]).status().unwrap().success()
+                );
+                crate::bring_back_links_in(directory.path()).unwrap();
+            };
+            cutline_private::directory(
+                &first.find_shared_journal().unwrap(),
+                cutline_private::Missing::Create,
+            )
+            .unwrap();
+            assert!(Unfinished::find(&first).is_none());
+            tidy();
+            assert!(Unfinished::require_none(&second).is_err(), "{kind}");
+            Unfinished::disown_all(&second, true);
+            tidy();
+            Unfinished::require_none(&second).unwrap();
         }
     }
 

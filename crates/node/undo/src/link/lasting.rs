@@ -21,7 +21,7 @@ pub(crate) fn spare_of(link: &Path) -> PathBuf {
 }
 
 /// Like [`make`]. If the text is the name of something beside the link, the link leads there.
-pub(crate) fn make_lasting(text: impl AsRef<OsStr>, path: impl AsRef<Path>) -> rustix::io::Result<()> {
+pub fn make_lasting(text: impl AsRef<OsStr>, path: impl AsRef<Path>) -> rustix::io::Result<()> {
     let (text, path) = (text.as_ref(), path.as_ref());
     if exists(path) {
         return Err(Errno::EXIST);
@@ -30,6 +30,15 @@ pub(crate) fn make_lasting(text: impl AsRef<OsStr>, path: impl AsRef<Path>) -> r
         Err(Errno::EXIST) => make_from_spare(path).map_err(errno),
         made => made.and_then(|()| put(text, path)),
     }
+}
+
+/// The spare goes first, or the link could come back.
+pub fn remove_lasting(path: &Path) -> io::Result<()> {
+    unless_absent(std::fs::remove_file(spare_of(path))).and_then(|_| std::fs::remove_file(path))
+}
+
+pub fn rename_lasting(from: &Path, to: &Path) -> io::Result<()> {
+    unless_absent(std::fs::rename(spare_of(from), spare_of(to))).and_then(|_| std::fs::rename(from, to))
 }
 
 fn put(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
@@ -51,14 +60,13 @@ fn make_from_spare(path: &Path) -> io::Result<()> {
     Ok(rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
-/// Makes those again that have gone from the journal at `directory`. Anybody may do so at any time.
+/// Makes those again that have gone from the top of the journal at `directory`, from `disk`, or from an incarnation's directory.
+/// Anybody may do so at any time.
 pub(crate) fn bring_back(directory: &Path) -> io::Result<()> {
     unless_absent(Status::fresh(&directory.join(".")))?;
     let mut all = entries(directory)?;
-    let incarnations = all.iter().filter(|it| it.name().starts_with("incarnation."));
-    all.extend(
-        incarnations.map(|it| entries(&it.path)).collect::<io::Result<Vec<_>>>()?.into_iter().flatten(),
-    );
+    let inner = all.iter().filter(|it| it.name() == "disk" || it.name().starts_with("incarnation."));
+    all.extend(inner.map(|it| entries(&it.path)).collect::<io::Result<Vec<_>>>()?.into_iter().flatten());
     let links = all.iter().filter_map(|it| Some(it.path.with_file_name(it.name().strip_prefix(SPARE)?)));
     let mut gone = Vec::from_iter(links.filter(|it| !exists(it)));
     // It says that the others are there.
@@ -91,6 +99,10 @@ fn lasting_links_come_back_and_the_others_have_never_gone() {
     journal.begin(Incarnation(1)).unwrap();
     [2, 3].into_iter().for_each(|it| journal.forget_before(Epoch(it)).unwrap());
     journal.note_told(Epoch(3)).and_then(|()| journal.note_damage()).unwrap();
+    let [old, new, gone] = ["old", "disk/new", "gone"].map(|it| journal.directory.join(it));
+    disk::make_directory(disk::parent(&new)).unwrap();
+    [&old, &gone].iter().for_each(|it| make_lasting("text", it).unwrap());
+    rename_lasting(&old, &new).and_then(|()| remove_lasting(&gone)).unwrap();
     let (before, created_ns) = (list(), journal.created_ns().unwrap());
     run("find . -type l -delete");
     assert_ne!(list(), before);
