@@ -109,7 +109,7 @@ It goes strictly by what the bug's page shows:
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
-| B3171, B3195, B3344, B3345, B3375 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
+| B3171, B3195, B3340, B3344, B3345, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
 | B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
 | B3136, B3223, B3224, B3227, B3228, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
 | B3001, B3024, B3363, B3364 | not reached | No fix has been built, and the project has no case for them yet. |
