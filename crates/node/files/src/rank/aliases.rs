@@ -4,6 +4,7 @@
 //! machine. Such names are searched for before a cut, so that the pause need not. Nor does the pause ask a file
 //! server whether a name still holds: that is asked just before it, and checked again at the seal.
 
+use super::inputs::is_system_file;
 use super::process::{Part, settings};
 use super::{known, recorders};
 use cutline_undo::disk::parent;
@@ -38,17 +39,17 @@ pub(super) fn name_of(inode: &Inode<impl AsFd>, known: &Path) -> io::Result<Opti
     Ok(search::leads_to(&alias, inode.glance)?.then_some(alias))
 }
 
-/// Searches for a name of an open file, if it has one that this process does not know.
-pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
+/// Searches for a name of an open file, if it has one that this process does not know. Returns one that is [plain](super::plain_names).
+pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<Option<(PathBuf, known::Subject)>> {
     let known = kernel_name(inode.fd.as_fd())?;
-    let Some(subject) = known::classify_named(inode, || Ok(&known))? else { return Ok(()) };
+    let Some(subject) = known::classify_named(inode, || Ok(&known))? else { return Ok(None) };
     if settings().layout.is_restored_nameless(&known) {
-        return Ok(());
+        return Ok(None);
     }
     let Some(name) =
         name_of(inode, &known)?.map_or_else(|| search_name(inode, subject), |it| Ok(Some(it)))?
     else {
-        return Ok(());
+        return Ok(None);
     };
     // A file that is being made again is guarded under one name alone, so a restore must not open it by another.
     let watched = match settings().watched.is_empty() || Status::cached(&inode.fd)?.links() < 2 {
@@ -61,8 +62,11 @@ pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
         if known == name || !search::leads_to(&known, inode.glance)? {
             CONFIRMED.lock().insert((inode.id, known), watched.unwrap_or(name));
         }
+        return Ok(None);
     }
-    Ok(())
+    let is_plain =
+        name == known && inode.glance.is_regular() && !is_system_file(name.as_os_str().as_encoded_bytes());
+    Ok(is_plain.then_some((name, subject)))
 }
 
 fn search_name(inode: &Inode<impl AsFd>, subject: known::Subject) -> io::Result<Option<PathBuf>> {

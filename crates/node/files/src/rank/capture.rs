@@ -7,6 +7,7 @@ use super::captured::{Busy, CAPTURED, CaptureError};
 use super::kernel::open_descriptors;
 use super::lending::Borrowed;
 use super::operation::Standstill;
+use super::plain_names::{PLAIN_NAMES, PlainNames};
 use super::process::{journal_fd, page};
 use super::views::{self, MAPPED};
 use super::{aliases, known, mapped_reads, mappings, survey, unseen};
@@ -21,7 +22,6 @@ use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
@@ -52,6 +52,7 @@ pub fn find_names() {
     let programs = Vec::from_iter(programs);
     SEARCHED_FILES.store(programs.len() + MAPPED.lock().len(), SeqCst);
     aliases::forget_confirmed();
+    *PLAIN_NAMES.lock() = PlainNames::new();
     super::gone::look(&programs);
     super::virtual_stat::check_directories();
     // A name that is not found now is missed at the seal, which gives the snapshot up.
@@ -72,18 +73,20 @@ pub fn find_names_again() {
 
 fn refresh_aliases(programs: Vec<BorrowedFd>) -> io::Result<()> {
     let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
-    let links =
-        programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
-    // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
-    let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-    let links = links.inspect(|_| fd_owner::give_way(|| ()));
-    let mut present =
-        links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
+    let files = programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd()));
     let mut asked = BTreeSet::new();
-    present.try_for_each(|fd| {
+    for (number, link) in files.map(|fd| (Some(fd.as_raw_fd()), magic_link(fd))).chain([(None, ".".into())]) {
+        fd_owner::give_way(|| ());
+        // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+        let fd = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+        let Some(fd) = fd.filter(|fd| !super::gone::is_gone(fd.as_fd())) else { continue };
         let inode = Inode::new(fd)?;
-        aliases::ask_about_way(&inode, &mut asked).and_then(|()| aliases::refresh(&inode))
-    })
+        aliases::ask_about_way(&inode, &mut asked)?;
+        if let Some((number, (name, subject))) = number.zip(aliases::refresh(&inode)?) {
+            PLAIN_NAMES.lock().add(number, name, subject);
+        }
+    }
+    Ok(())
 }
 
 /// A restore holds the same descriptors as the cut, and a few more for a moment. It is bound by the machine's limit,

@@ -20,14 +20,16 @@ pub(super) fn announce(captured: &Captured, others: Vec<OpenFile>, epoch: Epoch)
     Note::OpenFiles.write(journal_fd(), &(epoch, [list(captured), others].concat()))
 }
 
+pub(super) fn is_listed(whereabouts: &Whereabouts) -> bool {
+    matches!(whereabouts, Whereabouts::Named(path) if !is_system_file(path.as_os_str().as_bytes())
+        && !settings().layout.excludes(path)
+        && !super::own_output::is_view(path))
+}
+
 /// This is part of the pause, so it makes no call.
 pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
     let describe = |handle: Handle, whereabouts: &Whereabouts, purpose| match whereabouts {
-        Whereabouts::Named(path)
-            if !is_system_file(path.as_os_str().as_bytes())
-                && !settings().layout.excludes(path)
-                && !super::own_output::is_view(path) =>
-        {
+        Whereabouts::Named(path) => {
             let &(file, version) = captured.versions.get(&handle)?;
             Some(OpenFile { path: path.clone().into(), file, version, purpose, is_mapped: false })
         }

@@ -3,6 +3,7 @@
 use crate::stage::{self, Rank, Stage};
 use cutline_protocol::Epoch;
 use std::fs;
+use std::process::Command;
 
 fn obey_for_each(rank: &mut Rank, files: u32, orders: &str) {
     for number in 0..files {
@@ -21,7 +22,7 @@ fn the_pause_makes_few_calls_for_each_open_or_mapped_file() {
         obey_for_each(rank, FILES, orders);
         obey_for_each(rank, 1, "prepare 1; search");
         let calls = rank.count_calls("pause 1");
-        assert!((FILES..9 * FILES).contains(&calls), "{calls} calls after {orders}");
+        assert!((FILES..7 * FILES).contains(&calls), "{calls} calls after {orders}");
     }
 }
 
@@ -51,6 +52,32 @@ fn many_names_are_searched_for_again_only_after_a_snapshot_that_has_failed() {
     assert_eq!(rank.ask("close 2"), "ok");
     obey_for_each(rank, 1, "sealed 2; prepare 3; search");
     assert!(rank.count_calls("search again") < FILES);
+}
+
+/// Each change leaves something at the old name.
+#[test]
+fn a_name_that_changes_after_the_search_is_not_saved() {
+    let changes = [
+        "mv in/second in/third && touch in/second",
+        "mv in out && ln -s out in",
+        "mv in out && mkdir in && touch in/first in/second",
+        "mv in/first first && mv in out && ln -s out in",
+    ];
+    for change in changes {
+        let stage = Stage::with_inputs(0);
+        fs::create_dir(stage.path("in")).unwrap();
+        ["in/first", "in/second"].iter().for_each(|it| fs::write(stage.path(it), "").unwrap());
+        let node = stage.sharing_node();
+        let rank = &mut node.start(1, Epoch(0))[0];
+        obey_for_each(rank, 1, "consult in/first; consult in/second; prepare 1; search");
+        assert!(
+            Command::new("sh").args(["-c", change]).current_dir(stage.path("")).status().unwrap().success()
+        );
+        rank.ask("pause 1");
+        // The seal now finds the files under their true names alone.
+        stage.path("in").is_symlink().then(|| fs::remove_file(stage.path("in")).unwrap());
+        assert_eq!(rank.ask("close 1"), "ok", "{change}");
+    }
 }
 
 /// B3473.
