@@ -24,7 +24,16 @@ The table takes 7 KB, and only a wait of over 5 ms touches it. A blocking call p
 
 The figures above are from eight ranks on four nodes behind links of 1 Gbit/s, on a machine with a load of about 40. The program's meter showed 500 to 1,300 ms.
 
-What the figure still misses is the time for which a rank lacks a core while no other rank waits 10 ms for it, and the last report before the commit.
+The same job on a quiet machine gave this, in one run of four snapshots for each row. The old rule was not run there.
+
+| The ranks are coupled | The program's meter, ms | `pause_ms_max` over that | The meter in 3.5 s of rest, ms | `cost_ms` over the time lost |
+|---|---|---|---|---|
+| closely | 796 to 1,059 | 0.78 to 0.86 | 0 to 52 | 0.95 to 1.10 |
+| loosely | 142 to 208 | **0.35 to 0.62** | 23 to 64 | 1.00 to 1.14 |
+
+So a long pause is right to about a fifth, and **one of a dozen short gaps still misses the factor of two.** The meter's figure includes the machine's own gaps, which the rule takes off on purpose, and with some slack.
+Without them the second row is about 0.45 to 0.9. The rank also cannot see that it lacks a core, unless another waits 10 ms for it, and the saving threads take all cores at the same instants. The kernel gives only
+the sum of such delays, and not their lengths. How the miss divides between these two causes was not measured.
 
 ## The cost
 

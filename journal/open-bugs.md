@@ -55,7 +55,7 @@ It goes strictly by what the bug's page shows:
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
-| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | not reached | Partly fixed. Each file still takes seven calls in the pause. |
+| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | not reached | Partly fixed. Each file still takes six calls in the pause. |
 | [B1010](polls-and-the-pause.md) | not reached | Partly fixed. Rare polls, listings and a steering file that exists are left. |
 | [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, narrow the rest; neither has run on NFS. |
 | [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |

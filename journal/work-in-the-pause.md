@@ -20,8 +20,9 @@ So only the wait of a `fork` was new, and the rest was old. On a file server eac
 
 | Change | What it gains by itself |
 |---|---|
-| Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 6, down from some 65. The pause halves: from 313 to 135 ms for 5,000 files, and from 68 to 29 ms for 300 libraries. It did nothing for 750 mappings. |
+| Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 6, down from some 65. On a quiet machine, in one run each, the pause with 5,000 files fell from 381 to 136 ms. On the busy one it fell from 68 to 29 ms with 300 libraries, and not at all with 750 mappings. |
 | The mappings that an image leaves out are sorted. | Comparing all pairs had been 36% of the pause with 750 mappings. |
+| The names of local files are found and judged by the search before the cut. | It takes `readlink` and the comparing of paths out of the pause, which had been two fifths of what was left. |
 | With over 100 files, their names are not searched for again just before the pause. | It saves some 12 calls for each file, or several requests on a server. That was no part of the rank's own stop, but peers that had cut were waiting. It was not timed. |
 | The checkpointer gives way to a `fork`. | The longest stop fell from 1,000 to 80 ms, which is the cut. |
 | The notes are read once for all watched files. | The first snapshot after a restore with 750 mapped outputs took 8 to 14 s. Before, it had not ended after 100 s. |
@@ -31,9 +32,9 @@ Leaving the search out widens that window, so a rank searches twice again after 
 
 ## What stands in the way
 
-With 5,000 open files, `perf` gives a fifth of the remaining pause to `readlink` in `/proc`, an eighth to `statx`, and a sixth to comparing paths with the job's rules.
-The next step would be to keep each file's name and class from the first search, and to check only its status in the pause. That could halve it again. It was not built, since it must also notice a directory
-that is exchanged for a link, and a mistake there makes a commit that cannot be restored. Reading the links through an open directory saved too little to tell from noise.
+Each open file still takes six calls: its status, its handle, its offset, two kinds of flag, and a look at its name. One on a file server takes a `readlink` too. The look at the name cannot go,
+since a rename by another process leaves no sure sign. Nor can the `readlink` for one file of each directory, which shows a directory that has been exchanged for a link.
+Reading the links through an open directory saved too little to tell from noise.
 
 Each small mapped output also takes five calls for its fence, which moves page tables aside however few there are.
 

@@ -9,4 +9,6 @@ their start. And each message that trickled into an `MPI_Waitall` ended the gap,
 
 **Fix.** All waits in one blocking call are one gap, and each of the program's own waits excuses [just one like it](../honest-meters.md).
 
+**Left.** A pause of 150 to 200 ms that is made of a dozen short gaps was reported at 35 to 62%.
+
 **Test.** `late_messages_count_to_within_a_fifth_however_long_they_are` and `messages_that_trickle_into_one_call_are_one_gap`.

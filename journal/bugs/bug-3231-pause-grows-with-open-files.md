@@ -6,8 +6,8 @@
 
 **Cause.** The cut made some 22 system calls for each descriptor, and some 65 for each library, most of them repeats. Three searches compared all pairs of files or mappings.
 
-**Fix.** Each question is asked once for each file; see [the work in the pause](../work-in-the-pause.md).
+**Fix.** Each question is asked once for each file, and names are judged before the pause; see [the work in the pause](../work-in-the-pause.md).
 
-**Left.** Seven calls for each file remain, so the pause still grows with their number.
+**Left.** Six calls for each file remain, so the pause still grows with their number.
 
-**Test.** `the_pause_makes_few_calls_for_each_open_or_mapped_file`, and the case `quiet/b3231_pause_grows_with_open_files.py`.
+**Test.** `the_pause_makes_few_calls_for_each_open_or_mapped_file`, `a_name_that_changes_after_the_search_is_not_saved`, and the case `quiet/b3231_pause_grows_with_open_files.py`.
