@@ -7,7 +7,8 @@
 //!   `queries` what it can tell.
 //! - `undo_log` is all that the agent knows of the undo journal, and `tree` reads a directory through it.
 //! - `carried` lists the paths that a block has changed, `manifest` and `chunks` store them, and `placing` writes
-//!   them to a disk. `commanded` adds what its commands of `after-commit` have changed.
+//!   them to a disk. `commanded` adds what its commands of `after-commit` have changed, and `adopted` keeps that from
+//!   replacing a later delivery.
 //! - `disk` notes which blocks a directory holds, and `originals` what it held before the job. `first_use` notices
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
@@ -17,9 +18,11 @@
 //!   so that they need no pins. `watch_poller` looks after the files that the job makes again after a rollback.
 //! - `made_again` keeps a copy of each of those, and `taken` looks for files that scripts have taken too early.
 //! - `output_syncer` syncs outputs in the background, so that a power cut hides no script that empties them.
+//! - `sealer` seals the files that have come to rest, where that takes a sync.
 //! - `lease_timer` stops a rollback, a poller or a copy whose lease has ended, and `gate_pass` makes later rollbacks wait
 //!   for it. `fencing` does that waiting, for the agents and the ranks of earlier incarnations.
 
+mod adopted;
 mod backups;
 mod carried;
 mod chunks;
@@ -60,6 +63,7 @@ mod restoring;
 mod room;
 mod roster;
 mod saving;
+mod sealer;
 mod sharing;
 mod stale_journal;
 mod taken;
@@ -73,6 +77,7 @@ mod unfinished;
 mod waiting;
 mod watch_poller;
 
+pub use adopted::Contested;
 pub use chunks::{ChunkHash, Sink};
 pub use earlier_runs::read_earlier_runs;
 pub use error::DiskError;
@@ -90,5 +95,5 @@ pub use own_numbers::ShownDirectories;
 pub use queries::ChangedPaths;
 pub use stale_journal::find_stale_shared_journal;
 pub use threads::{leave_for_want_of_threads, start_thread};
-pub use tidying::unpack_links_in;
+pub use tidying::bring_back_links_in;
 pub use unfinished::{Objection, Unfinished};
