@@ -1015,3 +1015,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |
 | [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
 | [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |
+| [B3660](bugs/bug-3660-our-descriptor-takes-a-closed-number.md) | A descriptor of ours took a number that the program had just closed | fixed |

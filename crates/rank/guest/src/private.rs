@@ -18,6 +18,8 @@ use std::sync::{Mutex, PoisonError};
 /// Ours start here, so that the program is given the low numbers that a plain run would give it.
 const FIRST_FD: RawFd = crate::JOURNAL_FD + 1;
 static LOWEST_FD: AtomicI32 = AtomicI32::new(FIRST_FD);
+/// Or here, if the program's have grown beyond that. It may close any of those, and then ask for that number again.
+static FIRST_UNUSED_FD: AtomicI32 = AtomicI32::new(FIRST_FD);
 
 struct Registry {
     life: u64,
@@ -47,6 +49,12 @@ pub fn begin_new_life() {
         registry.fds.clear();
         registry.mappings.clear();
     });
+}
+
+/// The kernel has given the program `fd` as the lowest free number.
+#[inline]
+pub fn note_lowest_free(fd: RawFd) {
+    (fd >= FIRST_FD).then(|| FIRST_UNUSED_FD.fetch_max(fd + 1, Relaxed));
 }
 
 pub fn is_ours(fd: RawFd) -> bool {
@@ -85,7 +93,8 @@ impl Fd {
     /// Moves a descriptor out of the program's way. Keep a shield up from its creation until this returns.
     pub fn adopt(fd: OwnedFd) -> io::Result<Self> {
         with_registry(|registry| {
-            let number = match io::fcntl_dupfd_cloexec(&fd, FIRST_FD) {
+            let unused = io::fcntl_dupfd_cloexec(&fd, FIRST_UNUSED_FD.load(Relaxed));
+            let number = match unused.or_else(|_| io::fcntl_dupfd_cloexec(&fd, FIRST_FD)) {
                 // The program has lowered its limit, so ours go just below that.
                 Err(io::Errno::INVAL | io::Errno::MFILE) => {
                     let limit =
@@ -208,5 +217,21 @@ impl Drop for Mapping {
                 let _ = unsafe { munmap(self.as_ptr().cast(), self.len_bytes) };
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B3660.
+    #[test]
+    fn a_number_that_the_program_has_had_is_not_taken() {
+        let adopt = || Fd::adopt(std::fs::File::open("/dev/null").unwrap().into()).unwrap().as_raw_fd();
+        note_lowest_free(FIRST_FD + 10);
+        assert!(adopt() > FIRST_FD + 10);
+        // Unless there is no other.
+        note_lowest_free(RawFd::MAX - 1);
+        assert!(adopt() <= FIRST_FD + 10);
     }
 }

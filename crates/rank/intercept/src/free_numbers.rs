@@ -1,7 +1,7 @@
 //! Keeps the program's calls on free descriptor numbers away from what our threads have open: see [`fd_owner`].
 
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::fd_owner;
+use cutline_guest::{fd_owner, private};
 use libc::*;
 
 /// Whether the call fails with `EBADF` for the program, though the kernel might find a descriptor of ours.
@@ -25,16 +25,24 @@ pub(crate) unsafe fn note_result(number: c_long, arguments: &Arguments, result: 
     match number {
         _ if result < 0 => {}
         SYS_fcntl if !matches!(arguments[1] as c_int, F_DUPFD | F_DUPFD_CLOEXEC) => {}
-        SYS_open | SYS_openat | SYS_creat | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_accept | SYS_fcntl
-        | SYS_socket | SYS_accept4 | SYS_eventfd2 | SYS_epoll_create1 | SYS_memfd_create
-        | SYS_timerfd_create => fd_owner::note_given(result as c_int),
+        SYS_dup2 | SYS_dup3 | SYS_fcntl => fd_owner::note_given(result as c_int),
+        SYS_open | SYS_openat | SYS_creat | SYS_dup | SYS_accept | SYS_socket | SYS_accept4
+        | SYS_eventfd2 | SYS_epoll_create1 | SYS_memfd_create | SYS_timerfd_create => {
+            note_lowest_free(result as c_int)
+        }
         SYS_pipe | SYS_pipe2 | SYS_socketpair => {
             let ends = arguments[if number == SYS_socketpair { 3 } else { 0 }] as *const [c_int; 2];
             // SAFETY: the kernel has just written them.
-            unsafe { ends.read_unaligned() }.into_iter().for_each(fd_owner::note_given);
+            unsafe { ends.read_unaligned() }.into_iter().for_each(note_lowest_free);
         }
         _ => {}
     }
+}
+
+#[inline]
+fn note_lowest_free(fd: c_int) {
+    fd_owner::note_given(fd);
+    private::note_lowest_free(fd);
 }
 
 /// Runs `replace`, a `dup2` or `dup3` onto `target`, which would otherwise replace a descriptor that we go on to use and
