@@ -1016,3 +1016,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
 | [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |
 | [B3660](bugs/bug-3660-our-descriptor-takes-a-closed-number.md) | A descriptor of ours took a number that the program had just closed | fixed |
+| [B3662](bugs/bug-3662-linked-tmpfile-comes-back-detached.md) | A file from `O_TMPFILE` that a child had just named came back without its name | fixed |

@@ -23,12 +23,14 @@ So only the wait of a `fork` was new, and the rest was old. On a file server eac
 | Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 6, down from some 65. On a quiet machine, in one run each, the pause with 5,000 files fell from 381 to 136 ms. On the busy one it fell from 68 to 29 ms with 300 libraries, and not at all with 750 mappings. |
 | The mappings that an image leaves out are sorted. | Comparing all pairs had been 36% of the pause with 750 mappings. |
 | The names of local files are found and judged by the search before the cut. | It takes `readlink` and the comparing of paths out of the pause, which had been two fifths of what was left. |
-| With over 100 files, their names are not searched for again just before the pause. | It saves some 12 calls for each file, or several requests on a server. That was no part of the rank's own stop, but peers that had cut were waiting. It was not timed. |
 | The checkpointer gives way to a `fork`. | The longest stop fell from 1,000 to 80 ms, which is the cut. |
 | The notes are read once for all watched files. | The first snapshot after a restore with 750 mapped outputs took 8 to 14 s. Before, it had not ended after 100 s. |
 
-The second search exists because a name can change after the first. A change after the last search has always cost that snapshot and nothing else, since the seal checks every name.
-Leaving the search out widens that window, so a rank searches twice again after any snapshot that it has not sealed.
+## What failed
+
+A rank searches for its files' names when it is prepared, and again just before the pause. The second search is no part of its own stop, but peers that have cut wait for it: some twelve calls for each file,
+or several requests on a server. I left it out for ranks with over 100 files, since a comment said that the seal catches a name that is missed. It does not for a file from `O_TMPFILE`, and independent testing
+got a wrong result from that ([B3662](bugs/bug-3662-linked-tmpfile-comes-back-detached.md)). The change was taken out. A safe form would skip only the files that the pause finds unchanged, and try the cut again for any other.
 
 ## What stands in the way
 

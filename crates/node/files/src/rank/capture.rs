@@ -22,14 +22,9 @@ use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
-/// That takes a few milliseconds on a local disk, and tens on a file server.
-const FILES_SEARCHED_AGAIN_MAX: usize = 100;
-
-/// By the last [`find_names`].
-static SEARCHED_FILES: AtomicUsize = AtomicUsize::new(0);
 
 /// While this exists, no thread is in a file operation.
 pub struct Hold {
@@ -44,31 +39,18 @@ pub fn hold() -> Result<Hold, Busy> {
         .ok_or(Busy::Operation)
 }
 
-/// Comes before the pause, while the program still runs, because it may have to wait for a file server.
+/// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
 pub fn find_names() {
     let _shield = CriticalSection::raise();
     let programs =
         open_descriptors().unwrap_or_default().into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
     let programs = Vec::from_iter(programs);
-    SEARCHED_FILES.store(programs.len() + MAPPED.lock().len(), SeqCst);
     aliases::forget_confirmed();
     *PLAIN_NAMES.lock() = PlainNames::new();
     super::gone::look(&programs);
     super::virtual_stat::check_directories();
     // A name that is not found now is missed at the seal, which gives the snapshot up.
     let _ = refresh_aliases(programs);
-}
-
-/// Comes just before the pause, when peers may be waiting for this rank already. So a long search is not made again, unless
-/// the last snapshot has failed, perhaps for what had changed since the search.
-pub fn find_names_again() {
-    let _shield = CriticalSection::raise();
-    let is_long = SEARCHED_FILES.load(SeqCst) > FILES_SEARCHED_AGAIN_MAX;
-    if is_long && super::snapshot::was_last_sealed() {
-        super::virtual_stat::check_directories()
-    } else {
-        find_names()
-    }
 }
 
 fn refresh_aliases(programs: Vec<BorrowedFd>) -> io::Result<()> {

@@ -32,7 +32,7 @@ static HAS_STAND_INS: AtomicBool = AtomicBool::new(false);
 /// Spares their pauses a question to the server.
 static HAS_MET_ONE: AtomicBool = AtomicBool::new(false);
 
-/// Comes before the pause. A file that goes later costs this snapshot, and is found before the next.
+/// Comes just before the pause. A file that goes later costs this snapshot, and is found before the next.
 pub(super) fn look(programs: &[BorrowedFd]) {
     let is_any_mapped = || MAPPED.lock().keys().filter_map(|it| readers::kept(*it)).any(ask_server);
     let mut open = programs.iter().copied().chain([CWD]).inspect(|_| fd_owner::give_way(|| ()));

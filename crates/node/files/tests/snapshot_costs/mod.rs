@@ -26,34 +26,6 @@ fn the_pause_makes_few_calls_for_each_open_or_mapped_file() {
     }
 }
 
-#[test]
-fn many_names_are_searched_for_again_only_after_a_snapshot_that_has_failed() {
-    const FILES: u32 = 300;
-    let stage = Stage::with_inputs(0);
-    let node = stage.sharing_node();
-    let rank = &mut node.start(1, Epoch(0))[0];
-    obey_for_each(rank, FILES, "open file.#");
-    // Unlike a rename, this leaves the kernel without a name for the open file.
-    let relink = |from, to| {
-        fs::hard_link(stage.path(from), stage.path(to))
-            .and_then(|()| fs::remove_file(stage.path(from)))
-            .unwrap()
-    };
-    obey_for_each(rank, 1, "write bytes; prepare 1; search");
-    relink("file.0", "other");
-    assert!(rank.count_calls("search again") < FILES);
-    rank.ask("pause 1");
-    let verdict = rank.ask("close 1");
-    assert!(verdict.contains("other names cannot be found"), "{verdict}");
-
-    obey_for_each(rank, 1, "prepare 2; search");
-    relink("other", "third");
-    obey_for_each(rank, 1, "search again; pause 2");
-    assert_eq!(rank.ask("close 2"), "ok");
-    obey_for_each(rank, 1, "sealed 2; prepare 3; search");
-    assert!(rank.count_calls("search again") < FILES);
-}
-
 /// Each change leaves something at the old name.
 #[test]
 fn a_name_that_changes_after_the_search_is_not_saved() {

@@ -248,9 +248,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["prepare", epoch] => cutline_files::prepare(Epoch(number(epoch))),
         ["cut", epoch] => cut(number(epoch)),
         ["search"] => cutline_files::find_names(),
-        ["search", "again"] => cutline_files::find_names_again(),
         ["pause", epoch] => drop(hold().unwrap().capture(Epoch(number(epoch))).unwrap()),
-        ["sealed", epoch] => cutline_files::note_sealed(Epoch(number(epoch))),
         ["ended", epoch] => cutline_files::note_ended(Epoch(number(epoch))),
         ["close", epoch] => {
             return cutline_files::close(Epoch(number(epoch)))
