@@ -29,7 +29,7 @@ So only the wait of a `fork` was new, and the rest was old. On a file server eac
 ## What failed
 
 A rank searches for its files' names when it is prepared, and again just before the pause. The second search is no part of its own stop, but peers that have cut wait for it: some twelve calls for each file,
-or several requests on a server. I left it out for ranks with over 100 files, since a comment said that the seal catches a name that is missed. It does not for a file from `O_TMPFILE`, and independent testing
+or several requests on a server. I left it out for ranks with over 100 files, since a comment said that the seal catches a name that is missed. It did not for a file from `O_TMPFILE`, and independent testing
 got a wrong result from that ([B3662](bugs/bug-3662-linked-tmpfile-comes-back-detached.md)). The change was taken out. A safe form would skip only the files that the pause finds unchanged, and try the cut again for any other.
 
 ## What stands in the way

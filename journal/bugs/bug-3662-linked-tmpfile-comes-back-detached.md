@@ -6,8 +6,6 @@
 
 **Cause.** To spare its peers a wait, the rank no longer searched for names just before its pause. The seal gives up a snapshot that has missed a name, but it does not look at a file that seems never to have had one.
 
-**Fix.** That change was taken out.
+**Fix.** That change was taken out. By reading, the release has the same hole between its last search and the pause, so the seal now looks at such a file too, if it has a link at the cut.
 
-**Left.** By reading, the same can happen in the release and today if the child makes the name between that search and the pause, which follows at once. That has not been seen.
-
-**Test.** The case `quiet/b3662_linked_tmpfile_comes_back_detached.py`.
+**Test.** `a_draft_that_gets_its_name_after_the_search_costs_one_snapshot`.

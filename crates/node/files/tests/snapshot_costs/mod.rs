@@ -52,6 +52,23 @@ fn a_name_that_changes_after_the_search_is_not_saved() {
     }
 }
 
+/// B3662.
+#[test]
+fn a_draft_that_gets_its_name_after_the_search_costs_one_snapshot() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    let draft = ranks[0].ask("draft");
+    ranks[0].ask("write head");
+    stage::cut(&mut ranks, Epoch(1));
+    obey_for_each(&mut ranks[0], 1, "prepare 2; search");
+    assert!(Command::new("ln").args(["-L", &draft]).arg(stage.path("named")).status().unwrap().success());
+    ranks[0].ask("pause 2");
+    let verdict = ranks[0].ask("close 2");
+    assert!(verdict.contains("other names cannot be found"), "{verdict}");
+    stage::cut(&mut ranks, Epoch(3));
+}
+
 /// B3473.
 #[test]
 fn the_first_seal_after_a_restore_grows_only_with_the_number_of_files() {

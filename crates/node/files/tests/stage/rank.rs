@@ -247,6 +247,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
     match order.split(' ').collect::<Vec<_>>()[..] {
         ["prepare", epoch] => cutline_files::prepare(Epoch(number(epoch))),
         ["cut", epoch] => cut(number(epoch)),
+        ["draft"] => {
+            open.insert(0, File::options().write(true).custom_flags(libc::O_TMPFILE).open(".").unwrap());
+            return format!("/proc/{}/fd/{}", std::process::id(), open[0].as_raw_fd());
+        }
         ["search"] => cutline_files::find_names(),
         ["pause", epoch] => drop(hold().unwrap().capture(Epoch(number(epoch))).unwrap()),
         ["ended", epoch] => cutline_files::note_ended(Epoch(number(epoch))),
