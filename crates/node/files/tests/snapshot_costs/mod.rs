@@ -74,12 +74,12 @@ fn a_draft_that_gets_its_name_after_the_search_costs_one_snapshot() {
 fn the_first_seal_after_a_restore_grows_only_with_the_number_of_files() {
     let [few, many] = [20, 80].map(|files| {
         let stage = Stage::with_inputs(0);
+        (0..files).for_each(|it| fs::write(stage.path(&format!("file.{it}")), "old").unwrap());
         let mut node = stage.sharing_node();
         let mut ranks = node.start(1, Epoch(0));
-        obey_for_each(&mut ranks[0], files, "append file.# old");
         stage::cut(&mut ranks, Epoch(1));
-        stage.trim(&node, Epoch(1));
-        obey_for_each(&mut ranks[0], files, "consult file.#; append file.# new");
+        // The redone work watches what the lost work had open.
+        obey_for_each(&mut ranks[0], files, "consult file.#");
         drop(ranks);
         node.rewind(Epoch(1)).unwrap();
         let rank = &mut node.start(1, Epoch(1))[0];
