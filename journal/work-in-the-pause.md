@@ -22,9 +22,18 @@ So only the wait of a `fork` was new, and the rest was old. On a file server eac
 |---|---|
 | Each file is asked each question once. Duplicates, and the last cut's descriptors, are looked up and not searched for. | A descriptor takes 7 calls, down from some 22, and a library 6, down from some 65. On a quiet machine, in one run each, the pause with 5,000 files fell from 381 to 136 ms. On the busy one it fell from 68 to 29 ms with 300 libraries, and not at all with 750 mappings. |
 | The mappings that an image leaves out are sorted. | Comparing all pairs had been 36% of the pause with 750 mappings. |
-| The names of local files are found and judged by the search before the cut. | It takes `readlink` and the comparing of paths out of the pause, which had been two fifths of what was left. |
+| The names of local files are found and judged by the search before the cut. | It takes `readlink` and the comparing of paths out of the pause, which had been two fifths of what was left. Together with the sorting, it took the pause with 5,000 files from 136 to 55 ms on a quiet machine. |
 | The checkpointer gives way to a `fork`. | The longest stop fell from 1,000 to 80 ms, which is the cut. |
 | The notes are read once for all watched files. | The first snapshot after a restore with 750 mapped outputs took 8 to 14 s. Before, it had not ended after 100 s. |
+
+All of them together gave this on a quiet machine, as the longest stop in each snapshot, in ms. Each cell is one run of five snapshots, and not the usual three, except that the first of the new build is two.
+That build still left out the second search, which lies outside the rank's own stop. The first row is `quiet/b3231_pause_grows_with_open_files.py`, and its two builds ran on two machines of one kind.
+
+| The rank | 3884f546 | b8024d07 |
+|---|---|---|
+| has 5,000 files open | 329 to 393 | 50 to 66 |
+| forks, with 2,000 files open | 614 to 1,352 | 31 to 61 |
+| has 750 outputs mapped | 75 to 128 | 37 to 52 |
 
 ## What failed
 
