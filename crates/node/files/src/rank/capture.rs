@@ -7,6 +7,7 @@ use super::captured::{Busy, CAPTURED, CaptureError};
 use super::kernel::open_descriptors;
 use super::lending::Borrowed;
 use super::operation::Standstill;
+use super::plain_names::{PLAIN_NAMES, PlainNames};
 use super::process::{journal_fd, page};
 use super::views::{self, MAPPED};
 use super::{aliases, known, mapped_reads, mappings, survey, unseen};
@@ -21,15 +22,9 @@ use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
-/// That takes a few milliseconds on a local disk, and tens on a file server.
-const FILES_SEARCHED_AGAIN_MAX: usize = 100;
-
-/// By the last [`find_names`].
-static SEARCHED_FILES: AtomicUsize = AtomicUsize::new(0);
 
 /// While this exists, no thread is in a file operation.
 pub struct Hold {
@@ -44,46 +39,36 @@ pub fn hold() -> Result<Hold, Busy> {
         .ok_or(Busy::Operation)
 }
 
-/// Comes before the pause, while the program still runs, because it may have to wait for a file server.
+/// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
 pub fn find_names() {
     let _shield = CriticalSection::raise();
     let programs =
         open_descriptors().unwrap_or_default().into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
     let programs = Vec::from_iter(programs);
-    SEARCHED_FILES.store(programs.len() + MAPPED.lock().len(), SeqCst);
     aliases::forget_confirmed();
+    *PLAIN_NAMES.lock() = PlainNames::new();
     super::gone::look(&programs);
     super::virtual_stat::check_directories();
     // A name that is not found now is missed at the seal, which gives the snapshot up.
     let _ = refresh_aliases(programs);
 }
 
-/// Comes just before the pause, when peers may be waiting for this rank already. So a long search is not made again, unless
-/// the last snapshot has failed, perhaps for what had changed since the search.
-pub fn find_names_again() {
-    let _shield = CriticalSection::raise();
-    let is_long = SEARCHED_FILES.load(SeqCst) > FILES_SEARCHED_AGAIN_MAX;
-    if is_long && super::snapshot::was_last_sealed() {
-        super::virtual_stat::check_directories()
-    } else {
-        find_names()
-    }
-}
-
 fn refresh_aliases(programs: Vec<BorrowedFd>) -> io::Result<()> {
     let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
-    let links =
-        programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
-    // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
-    let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-    let links = links.inspect(|_| fd_owner::give_way(|| ()));
-    let mut present =
-        links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
+    let files = programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd()));
     let mut asked = BTreeSet::new();
-    present.try_for_each(|fd| {
+    for (number, link) in files.map(|fd| (Some(fd.as_raw_fd()), magic_link(fd))).chain([(None, ".".into())]) {
+        fd_owner::give_way(|| ());
+        // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+        let fd = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+        let Some(fd) = fd.filter(|fd| !super::gone::is_gone(fd.as_fd())) else { continue };
         let inode = Inode::new(fd)?;
-        aliases::ask_about_way(&inode, &mut asked).and_then(|()| aliases::refresh(&inode))
-    })
+        aliases::ask_about_way(&inode, &mut asked)?;
+        if let Some((number, (name, subject))) = number.zip(aliases::refresh(&inode)?) {
+            PLAIN_NAMES.lock().add(number, name, subject);
+        }
+    }
+    Ok(())
 }
 
 /// A restore holds the same descriptors as the cut, and a few more for a moment. It is bound by the machine's limit,
