@@ -16,6 +16,8 @@ The agent flushes a file whose slot is the same at two looks, takes its stamp, a
 | File server | The agent flushes the bytes, receipts and notes, and syncs a `Rest` with the stamp | The process notes what it finds, and syncs that | The receipts, as for a closed file. The stamps too, on NFS and Lustre. |
 | Other local disk | The witness is synced, also at a close | The witness is synced again | A time of modification that is later than the seal's, and the mode |
 
+When its ranks have been stopped for a restore, an agent seals all their files on a server at once, for a second at most. So only the files of the lost node itself can be unsealed.
+
 A log may never rest, so each line's note is sent before the line, and the line before its next note. A line is an append that ends with a newline, and whose length is no multiple of 1 KiB.
 
 **No snapshot's pause pays.** Nothing is sealed while a snapshot is under way, lines fall back on the old allowance, and a new epoch has no rest to withdraw. On a local disk each rank durably *lifts* all

@@ -9,11 +9,14 @@ use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Incarnation, Rank};
 use cutline_undo::Journal;
 use cutline_undo::reads::RankLogs;
+use cutline_undo::seals::resting;
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ROUND: Duration = Duration::from_millis(50);
+const SEALING_MAX: Duration = Duration::from_secs(1);
 
 /// Unlike the roster, it outlasts the end of the ranks' lease.
 pub(super) struct ReadLogs(Mutex<Vec<(Incarnation, Rank, Block, Mapping)>>);
@@ -74,6 +77,14 @@ impl FileManager {
         {
             for (incarnation, block) in BTreeSet::from_iter(stopped.iter().map(|it| (it.0, it.2))) {
                 let _ = journal.seal_notes(incarnation, block);
+            }
+            // All their files are at rest now. The restore waits for this, but not for long.
+            let began = Instant::now();
+            let permit =
+                || if began.elapsed() < SEALING_MAX { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) };
+            for &(incarnation, _, block, ref page) in stopped.iter().filter(|_| next.is_some()) {
+                let (page, at) = (Page::within(page), (&journal, incarnation, block));
+                let _ = resting::seal(at, (&page.rests, page.epoch()), &page.rests.quiet(), &permit);
             }
         }
     }

@@ -4,6 +4,7 @@ use super::Scene;
 use super::changes::LATER;
 use crate::scripts::{FUSE, Mounted};
 use crate::stage::Stage;
+use cutline_protocol::Incarnation;
 use std::time::{Duration, Instant};
 
 /// Scattered writes, of which the server is promised nothing.
@@ -47,6 +48,25 @@ fn an_edit_after_a_burst_of_writes_stops_the_rollback() {
             if script.is_empty() { scene.restore() } else { scene.refuses_for("out") }
         },
     );
+}
+
+/// A lost node is seldom the one that writes the file. The snapshot keeps the agent from sealing it sooner.
+#[test]
+fn so_does_one_in_the_middle_of_a_burst_if_the_writers_machine_lives_on() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    for script in ["", "printf X 1<>out"] {
+        let mut scene = Scene::on_server(&server, "", &format!("prepare 2; edit out; {}", burst("put")));
+        scene.script(script);
+        scene.ranks.clear();
+        // The agent gives up after a second, and a busy machine may take longer.
+        let began = Instant::now();
+        scene.node.file_manager.seal_read_logs(Some(Incarnation(u64::MAX)));
+        if script.is_empty() {
+            scene.restore()
+        } else if began.elapsed() < Duration::from_secs(1) {
+            scene.refuses_for("out")
+        }
+    }
 }
 
 /// The script stands for the job's own write, whose receipt has been lost with its client.
