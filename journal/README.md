@@ -51,6 +51,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [forking](forking.md) | What a forked child inherits |
 | [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [honest-meters](honest-meters.md) | Telling what a snapshot costs from the waits that the program has anyway |
+| [work-in-the-pause](work-in-the-pause.md) | What a rank with many files, libraries or children does while it stands still |
 | [polls-and-the-pause](polls-and-the-pause.md) | Keeping a rank that polls a file from waiting for the disk |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
@@ -90,6 +92,7 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [a-job-keeps-its-build](a-job-keeps-its-build.md) | Resuming under every later release, with no code for old formats |
 | [journal-beside-the-files](journal-beside-the-files.md), [stated-identity-and-seals](stated-identity-and-seals.md) | Which job a command means, and which directories are cutline's |
+| [links-that-are-files](links-that-are-files.md) | Records that `find -type l -delete` passes over |
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
@@ -118,8 +121,10 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
 | [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
 | [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
+| [the-copys-window](the-copys-window.md) | How the receiver keeps a copy from filling the queues of a link, and why its sender takes no doses |
 | [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [sealing-once](sealing-once.md) | Encrypting each byte once, in the clone, and what the doses cost after that |
+| [rations](rations.md) | Equal doses on every core, and why L seemed to alternate |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
@@ -523,7 +528,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bugs/bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bugs/bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | mostly fixed |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | fixed |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B985](bugs/bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
 | [B986](bugs/bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
@@ -835,11 +840,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2782](bugs/bug-2782-a-rollback-sees-its-own-lock.md) | On NFS, a restore warned that closed files were open or locked | fixed |
-| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | open |
+| [B2781](bugs/bug-2781-the-copy-delays-the-ranks-messages.md) | The second copy delays the ranks' messages | fixed |
+| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | partly fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
-| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | mostly fixed |
+| [B3002](bugs/bug-3002-pause-leaves-out-late-messages.md) | `pause_ms_max` left out the time for which messages were late | fixed |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | fixed |
 | [B3020, B3021, B3167](bugs/bug-3020-deferred-command-of-a-copy.md) | A copy's deferred command works in the wrong directory | fixed |
 | [B3022, B3164](bugs/bug-3022-name-that-is-not-utf8.md) | A move is refused too late, or for its own log | fixed |
 | [B3023](bugs/bug-3023-inserted-exec-changes-the-line.md) | The `exec` that cutline inserted changed the meaning of a line of `--beside` | fixed |
@@ -903,7 +910,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3206](bugs/bug-3206-older-restart-file-looks-the-newest.md) | On MooseFS, a rollback left the older restart file looking the newest | fixed |
 | [B3207](bugs/bug-3207-directory-removed-after-commit.md) | A command's removal of a listed directory stopped the next restore | fixed |
 | [B3220](bugs/bug-3220-forked-processes-do-not-fit.md) | Forked children made a commit that no restore fitted into memory | fixed by refusing |
-| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed for writes that follow one another |
+| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed but for lines that ranks append by turns |
 | [B3222](bugs/bug-3222-readers-pile-up.md) | Mapped inputs used up the descriptors | fixed |
 | [B3225](bugs/bug-3225-long-host-range.md) | A long range of hosts takes all memory | fixed |
 | [B3226](bugs/bug-3226-largest-piece-is-copied-to-all.md) | The largest piece is copied to every node | fixed |
@@ -939,9 +946,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3365](bugs/bug-3365-power-cut-after-a-commit-on-fuse.md) | On FUSE, a power cut just after a commit loses the run | fixed |
 | [B3367](bugs/bug-3367-seals-are-off-without-attributes.md) | Without `user.` attributes, seals are silently off | fixed |
 | [B3177, B3366, B3368](bugs/bug-3368-copies-in-one-dir.md) | Copies take each other's state in one `--dir` | fixed |
+| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | The pause grows with the number of open files | partly fixed |
+| [B3280](bugs/bug-3280-cost-counts-own-waits.md) | `cost_ms` counted the program's own waits | fixed |
 | [B3369](bugs/bug-3369-signal-stops-a-job-with-a-full-archive.md) | A signal stops a job whose archive is full | fixed |
 | [B3372, B3375](bugs/bug-3372-suspension-repeats-a-long-command.md) | A suspension waited too briefly or too long for a deferred command | fixed |
 | [B3373](bugs/bug-3373-members-share-tmpdir.md) | Two members share a scratch file | fixed |
+| [B3374](bugs/bug-3374-two-copies-of-a-disk.md) | Two copies of one disk image are not always refused | fixed |
 | [B3400](bugs/bug-3400-dead-fabric-is-restored-for-ever.md) | A dead fabric is restored for ever | fixed |
 | [B3401](bugs/bug-3401-senders-fabric-is-blamed-on-receivers.md) | A sender's broken fabric is blamed on the receivers | fixed |
 | [B3402](bugs/bug-3402-restore-waits-on-a-full-spare.md) | A restore waits on a spare whose own disk is full | fixed |
@@ -958,19 +968,19 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3442](bugs/bug-3442-refused-from-loses-the-newest-commit.md) | A refused `--from N` on other nodes loses the newest commit | fixed |
 | [B3443](bugs/bug-3443-confirm-spans-two-segments.md) | `confirm` vouches for the next segment's unsaved work | fixed |
 | [B3444](bugs/bug-3444-commands-answer-for-a-job-that-was-given-up.md) | Commands answer for a job that `--fresh` has given up | fixed |
-| [B3445](bugs/bug-3445-runtime-among-scratch-files.md) | After an upgrade, the kept runtime lies among the job's scratch files | open |
+| [B3445](bugs/bug-3445-runtime-among-scratch-files.md) | After an upgrade, the kept runtime lies among the job's scratch files | fixed |
 | [B3446](bugs/bug-3446-prune-frees-nothing-in-the-archive.md) | `prune` frees nothing in the archive | fixed |
 | [B3447](bugs/bug-3447-running-job-passes-for-finished.md) | With a full archive, a running job passes for finished | fixed |
 | [B3448](bugs/bug-3448-new-job-with-the-old-build.md) | After a refusal and an upgrade, the next job runs with the old build | open |
 | [B3449](bugs/bug-3449-settle-after-at-a-resume.md) | `--settle-after` that is added at a resume is ignored at first | fixed |
-| [B3450](bugs/bug-3450-settled-file-stops-the-retry.md) | Taking a settled file stops `--retry` and `--from` | open |
+| [B3450](bugs/bug-3450-settled-file-stops-the-retry.md) | Taking a settled file stops `--retry` and `--from` | fixed |
 | [B3451](bugs/bug-3451-suspend-returns-0-without-the-note.md) | `suspend` returns 0 for a snapshot that the archive does not offer | fixed |
 | [B3452](bugs/bug-3452-remade-directory-hides-a-file.md) | After a loss, a rank does not see a file that it has just moved into place | fixed |
 | [B3460](bugs/bug-3460-redone-work-uses-a-renamed-directory.md) | On NFS, redone work could write into a directory that another machine had renamed | fixed |
 | [B3461](bugs/bug-3461-replaced-program-keeps-its-directory.md) | On NFS, a file that was replaced while cutline held it kept its directory | fixed |
 | [B3462](bugs/bug-3462-hard-links-part-in-a-rollback.md) | On a file server, a rollback parted the two names of an open output | fixed |
 | [B3472](bugs/bug-3472-borrowed-numbers.md) | A high descriptor under a low limit kept a rank with children from being saved | fixed |
-| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot takes the square of the number of open outputs | open |
+| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot took the square of the number of open outputs | fixed |
 | [B3474](bugs/bug-3474-restorer-under-a-lower-limit.md) | The restorer ran under the command's soft limit on addresses | fixed |
 | [B3480](bugs/bug-3480-command-takes-a-file-on-a-spare.md) | A deferred command that took a file on a spare stopped the run | fixed |
 | [B3510](bugs/bug-3510-old-id-reaches-a-stranger.md) | The id of a process that had ended could reach a stranger after a restore | fixed |
@@ -978,7 +988,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3521](bugs/bug-3521-follower-starves.md) | A follower of the log starves while a snapshot waits for it | fixed |
 | [B3522](bugs/bug-3522-each-log-shows-all-lines.md) | After a resume, each command's log shows all of the job's lines | fixed |
 | [B3523](bugs/bug-3523-own-writes-to-the-log.md) | The job does not read back what it has itself written to its log | fixed |
-| [B3524](bugs/bug-3524-fortran-reads-the-lost-log.md) | A plain Fortran `open` reads the lost work's log | open |
+| [B3524](bugs/bug-3524-fortran-reads-the-lost-log.md) | A plain Fortran `open` reads the lost work's log | fixed |
 | [B3525](bugs/bug-3525-completion-repeats-a-line.md) | Completing a batch job's file repeats a line | fixed |
 | [B3526](bugs/bug-3526-open-log-loses-the-run.md) | A snapshot at which the job has its log open cannot be restored | fixed |
 | [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
@@ -990,13 +1000,18 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3543](bugs/bug-3543-colleagues-link-above.md) | A run below a colleague's link cannot be renamed | fixed |
 | [B3544](bugs/bug-3544-plan-is-another-mount.md) | Under `plan`, the working directory is another mount | open |
 | [B3545](bugs/bug-3545-find-sees-nothing-after-a-move.md) | After a move, `find $PWD` and `tar $PWD` see nothing | fixed |
-| [B3546](bugs/bug-3546-next-job-writes-into-the-original.md) | A member's next job writes into the original | open |
+| [B3546](bugs/bug-3546-next-job-writes-into-the-original.md) | A member's next job writes into the original | fixed |
 | [B3547](bugs/bug-3547-second-move-forgets-a-name.md) | Moving a later job drops the names of the earlier one | fixed |
-| [B3548](bugs/bug-3548-relative-link-by-the-old-name.md) | A copy's relative link is dead, or leads to the original | open |
+| [B3548](bugs/bug-3548-relative-link-by-the-old-name.md) | A copy's relative link is dead, or leads to the original | fixed |
 | [B3549](bugs/bug-3549-chain-of-links.md) | A chain of two links has a whole copy refused | fixed |
 | [B3560](bugs/bug-3560-loops-tar-is-cut-short.md) | A `tar` in a loop on the line of `--beside` was killed at the job's end | fixed |
 | [B3561](bugs/bug-3561-saved-command-runs-again.md) | A command whose work was committed ran again on a spare | fixed |
 | [B3562](bugs/bug-3562-job-never-ends-for-a-fed-script.md) | The job never ended if a command of `--beside` read a pipe | fixed |
 | [B3563](bugs/bug-3563-touch-aborts-snapshots.md) | One `touch` of the program aborts a row of snapshots | fixed |
-| [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | open |
+| [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | fixed |
+| [B3640](bugs/bug-3640-copy-at-the-originals-path.md) | A copy at the original's own path takes its archive | fixed |
+| [B3641](bugs/bug-3641-deferred-suspend-waits-for-itself.md) | A deferred `cutline suspend` waits for itself | fixed |
+| [B3642](bugs/bug-3642-cure-for-a-taken-name-fails.md) | A moved run that has written by its taken name cannot be resumed | fixed |
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |
+| [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
+| [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |
