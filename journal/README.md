@@ -831,6 +831,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2831](bugs/bug-2831-edit-of-a-log-is-seen-early.md) | On FUSE, redone work read a script's edit of its log too early | fixed |
 | [B2832](bugs/bug-2832-redone-chmod.md) | On a file server, a redone `chmod` undid a script's | fixed |
 | [B3000](bugs/bug-3000-closed-file-with-two-writers.md) | On FUSE, a rollback undid an edit of a closed file with two writers | fixed |
+| [B3630](bugs/bug-3630-held-rest-gets-a-later-stamp.md) | A job that was alone stopped at an open output that it had renamed | fixed |
 | [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | fixed |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |

@@ -23,6 +23,17 @@ A log may never rest, so each line's note is sent before the line, and the line 
 **No snapshot's pause pays.** Nothing is sealed while a snapshot is under way, lines fall back on the old allowance, and a new epoch has no rest to withdraw. On a local disk each rank durably *lifts* all
 earlier seals before its cut, in the checkpointer's thread. The price is that those seals are gone until the commit, and after an aborted snapshot until the next.
 
+## What it costs
+These are medians of one run each, on a machine with a load of 200 and a busy disk, and with a debug build against a release. So they show only which calls now wait for the disk.
+
+| Call | `bindfs` before | After | Another ext4 before | After |
+|---|---|---|---|---|
+| A line of 64 bytes with `O_APPEND` | 0.17 ms | 17 ms | 0.06 ms | 0.09 ms |
+| An append of 4 KiB | 0.34 ms | 0.18 ms | 0.08 ms | 0.10 ms |
+| A write of 64 bytes in a burst | 0.20 ms | 0.10 ms | 0.06 ms | 0.07 ms |
+| Such a write after 2.5 s of rest | 9 ms | 29 ms | 0.2 ms | 6 ms |
+| Open, append and close | 24 ms | 20 ms | 0.3 ms | 24 ms |
+
 ## Options
 Only the last was built.
 

@@ -95,7 +95,7 @@ pub(crate) struct Ownership {
     /// A lost machine takes with it the runs of the files that it had open.
     pub(crate) is_remote: bool,
     /// All clients see the same size and time of an open file, once it has been flushed.
-    has_exact_stamps: bool,
+    pub(super) has_exact_stamps: bool,
 }
 
 impl Ownership {
@@ -124,7 +124,7 @@ impl Ownership {
             this.mounts.insert(records.incarnation, mounts);
             let sealed =
                 if this.is_remote { journal.sealed_writers(records.incarnation)? } else { BTreeSet::new() };
-            let mut woken = BTreeMap::new();
+            let (mut woken, mut first_found) = (BTreeMap::new(), BTreeMap::new());
             for (writer, notes) in records.notes(None)? {
                 this.has_lost_notes |= notes.is_empty();
                 let mut appended = BTreeSet::new();
@@ -143,6 +143,7 @@ impl Ownership {
                     account.has_all_runs = matches!(&note, Note::Run(run) if run.is_final);
                     match note {
                         Note::Session(session) => {
+                            first_found.entry((writer, session.file)).or_insert(session.found);
                             account.rests.wake(Some(session.found));
                             account.sessions.push(session);
                         }
@@ -162,8 +163,8 @@ impl Ownership {
             } {
                 let accounts = this.accounts.get_mut(&past.successors.of(rest.file, records.incarnation));
                 let Some(account) = accounts.and_then(|it| it.get_mut(&rest.writer)) else { continue };
-                // One that it has only held open is as it was found.
-                account.rests.add(rest.left.or(account.sessions.last().map(|it| it.found)));
+                // One that it has only held open is as it was first found in this epoch.
+                account.rests.add(rest.left.or(first_found.get(&(rest.writer, rest.file)).copied()));
                 woken.get(&(rest.writer, rest.turn)).inspect(|found| account.rests.wake(**found));
             }
         }
@@ -379,7 +380,6 @@ impl Ownership {
     pub(super) fn was_restamped(&self, file: FileId, original: Option<&Original>, now: Status) -> bool {
         (!self.was_left_open(file) && !self.explains(file, original, now.into()))
             || self.has_interruption(file)
-            || (self.has_exact_stamps && self.was_restamped_at_rest(file, original, now))
     }
 
     pub(super) fn has_one_writer(&self, file: FileId) -> bool {
