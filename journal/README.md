@@ -687,7 +687,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1600](bugs/bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |
 | [B1601](bugs/bug-1601-due-timer-is-saved-as-off.md) | A `timerfd` that was just due was saved as switched off | fixed |
 | [B1602](bugs/bug-1602-thawed-node-damages-the-originals.md) | A node that thaws damages the list of originals | fixed |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | fixed |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |

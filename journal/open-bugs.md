@@ -72,6 +72,7 @@ It goes strictly by what the bug's page shows:
 | [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | **tried and failed** | As for B1130. |
 | [B1511](bugs/bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | A replacement after the rollback, beyond the first 128 inputs on a local disk. The stop that a file server has would do, and has not been tried there. |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | An edit that is undone within its second, and clocks that lag by over five minutes or differ between editors. Only a stop at every restless input would close the first. |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | not reached | Two processes that change the directory, a file server, and a power cut. A `stat` after each change would only narrow it. |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | not reached | Likewise for the count of synced notes. |

@@ -31,5 +31,6 @@ The ranks make no call for that. The test is `an_input_that_is_replaced_after_th
 **What stays** is such a replacement on a file server, which knows nothing of that descriptor, or beyond the first 128 inputs. There the job may be shown a new file under the freed number before it opens the input again, and one of the two must then change its number.
 A model that compares the numbers and a steered model whose runtime only calls `fstat` on each file, as Python and Fortran do, make the same calls, and the second must go on. A hard link would keep the number. But `gzip` refuses a file that has one, so a script that packs used inputs would fail.
 
-**That is closed.** A file that has been edited in place keeps its number for the copy, on a server too. If it has been replaced, and the rank has seen that version under a number that cannot be kept, the rank does not go on
-(`substitutes::give_number`). The restore that follows can often reserve the number, and otherwise the run stops. The case is `fixed/b1610_input_is_replaced_on_a_server_after_the_rollback.py`.
+**A file server is closed.** A file that has been edited in place keeps its number for the copy, on a server too. If it has been replaced, and the rank has seen that version under a number that cannot be kept, the rank does not go on
+(`substitutes::give_number`). The case is `fixed/b1610_input_is_replaced_on_a_server_after_the_rollback.py`.
+A first version asked too late what the rank had seen, and that case passed only when the copy happened to get the freed number. Beyond 128 local inputs, see `open/b1610_one_of_many_inputs_is_replaced.py`.

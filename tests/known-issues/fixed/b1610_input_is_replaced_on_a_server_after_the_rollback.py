@@ -21,5 +21,6 @@ scene = Scene(MODEL, "echo 1 >settings", f"--shared {cwd}", cwd)
 scene.save()
 scene.step("saved", "used")
 CONTROL or scene.lose()
-scene.script("echo 22 >next; mv next settings" if IS_REPLACED else "echo 22 >settings")
+# The original stays, so that no other file gets its number by chance.
+scene.script("mv settings earlier; echo 22 >settings" if IS_REPLACED else "echo 22 >settings")
 (scene.right_or_stopped if IS_REPLACED else scene.goes_on)("True")

@@ -2,7 +2,7 @@
 //!
 //! The look before an open shows the copy that the open is going to get. That is shown under the original's inode number if
 //! the rollback has kept this free. Otherwise it has a number of its own, and the later looks at that version must not go back
-//! to the original's, or a model would take it for a new one. If earlier ones have shown that, the run stops.
+//! to the original's, or a model would take it for a new one. If earlier ones have shown that on a file server, the run stops.
 
 use super::super::process::{page, settings};
 use super::super::virtual_stat;
@@ -23,7 +23,7 @@ fn key(look: &Read) -> PathBuf {
 pub(super) const RENUMBERED: &str = "that file has been replaced since, and its inode number cannot be kept";
 
 /// This process is about to be given `kept` in the place of the version that the `lost` work has opened. Another file may be
-/// `present`. False if the rank `has_seen` that version under a number which another file may have by now.
+/// `present`. False if the rank `has_seen` that version under a number which a file server may have given to another file.
 pub(super) fn give_number(
     lost: &Lost,
     kept: &Path,
@@ -37,7 +37,11 @@ pub(super) fn give_number(
         virtual_stat::set([(copy.inode(), (device, shown.1))].into_iter());
     } else if let Some(original) = lost.number_in_use().or(edited).filter(|_| read.kept == Kept::Copy) {
         virtual_stat::share(copy.inode(), original);
-    } else if read.kept == Kept::Copy && read.is_foreign && !settings().is_begun_anew {
+    } else if read.kept == Kept::Copy
+        && read.is_foreign
+        && !settings().is_begun_anew
+        && lost.journal.is_remote().unwrap_or(false)
+    {
         // From now on the rank sees it under the copy's number.
         let given = &page().reads.counter(&key(read).join("given")).count;
         let is_consistent = !has_seen || given.load(SeqCst) > 0;
