@@ -721,7 +721,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1710, B1712, B1713](bugs/bug-1710-fresh-trial-destroys-another-run.md) | One node took the wrong job's archive, or missed its own | fixed |
 | [B1730](bugs/bug-1730-own-file-mapped-late.md) | A job that maps its own file long after opening it stops after a loss | fixed |
 | [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | Answers that a script has confirmed stop the run | fixed |
-| [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | fixed |
+| [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | open again |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | Ranks that read two versions in another order pass for a task farm | open |
 | [B1734](bugs/bug-1734-awaited-delivery-stops-the-run.md) | A delivery that the model waits for in a new directory stops the run | fixed |
 | [B1735](bugs/bug-1735-cp-a-skips-a-replaced-input.md) | A redone `cp -a` skips an input that has been replaced | fixed |

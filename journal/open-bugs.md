@@ -79,6 +79,7 @@ It goes strictly by what the bug's page shows:
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | On a file server, another client's edit of mapped bytes, and an append after a log's first race. [Two histories](seals.md#two-histories) has the argument. |
 | [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | Seals on other disks [now last](files-at-rest.md), from a file's rest until the next snapshot begins. The rest takes a sync for each write, or one in a snapshot's pause. |
+| [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | **shown impossible** | A second flag and a slow second answer (B138) leave the same traces, so the run stops for both. |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | not reached | A file that the holder has made since the last snapshot, or that an outsider has removed. |
 | [B1789](bugs/bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |

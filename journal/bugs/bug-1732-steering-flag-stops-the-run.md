@@ -9,3 +9,5 @@
 **Fix.** For such a model, a commit after the first file ends it. Two flags with no commit between them still stop. The cost is that a second answer after that commit is missed, as it was before.
 
 **Test.** `fixed/b1732_steering_flag_stops_the_run.py`.
+
+**Open again.** A slow script's second answer makes the very same calls, and gave a wrong result with exit code 0. So that fix has been taken back, unless the job has `--if-taken redo`. The case is now in `open/`.
