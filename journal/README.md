@@ -687,7 +687,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1600](bugs/bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |
 | [B1601](bugs/bug-1601-due-timer-is-saved-as-off.md) | A `timerfd` that was just due was saved as switched off | fixed |
 | [B1602](bugs/bug-1602-thawed-node-damages-the-originals.md) | A node that thaws damages the list of originals | fixed |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | fixed |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
@@ -721,7 +721,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1710, B1712, B1713](bugs/bug-1710-fresh-trial-destroys-another-run.md) | One node took the wrong job's archive, or missed its own | fixed |
 | [B1730](bugs/bug-1730-own-file-mapped-late.md) | A job that maps its own file long after opening it stops after a loss | fixed |
 | [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | Answers that a script has confirmed stop the run | fixed |
-| [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | fixed |
+| [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | open again |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | Ranks that read two versions in another order pass for a task farm | open |
 | [B1734](bugs/bug-1734-awaited-delivery-stops-the-run.md) | A delivery that the model waits for in a new directory stops the run | fixed |
 | [B1735](bugs/bug-1735-cp-a-skips-a-replaced-input.md) | A redone `cp -a` skips an input that has been replaced | fixed |
@@ -831,6 +831,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2831](bugs/bug-2831-edit-of-a-log-is-seen-early.md) | On FUSE, redone work read a script's edit of its log too early | fixed |
 | [B2832](bugs/bug-2832-redone-chmod.md) | On a file server, a redone `chmod` undid a script's | fixed |
 | [B3000](bugs/bug-3000-closed-file-with-two-writers.md) | On FUSE, a rollback undid an edit of a closed file with two writers | fixed |
+| [B3630](bugs/bug-3630-held-rest-gets-a-later-stamp.md) | A job that was alone stopped at an open output that it had renamed | fixed |
 | [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | fixed |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |

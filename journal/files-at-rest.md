@@ -16,10 +16,23 @@ The agent flushes a file whose slot is the same at two looks, takes its stamp, a
 | File server | The agent flushes the bytes, receipts and notes, and syncs a `Rest` with the stamp | The process notes what it finds, and syncs that | The receipts, as for a closed file. The stamps too, on NFS and Lustre. |
 | Other local disk | The witness is synced, also at a close | The witness is synced again | A time of modification that is later than the seal's, and the mode |
 
+When its ranks have been stopped for a restore, an agent seals all their files on a server at once, for a second at most. So only the files of the lost node itself can be unsealed.
+
 A log may never rest, so each line's note is sent before the line, and the line before its next note. A line is an append that ends with a newline, and whose length is no multiple of 1 KiB.
 
 **No snapshot's pause pays.** Nothing is sealed while a snapshot is under way, lines fall back on the old allowance, and a new epoch has no rest to withdraw. On a local disk each rank durably *lifts* all
 earlier seals before its cut, in the checkpointer's thread. The price is that those seals are gone until the commit, and after an aborted snapshot until the next.
+
+## What it costs
+These are medians of one run each, on a machine with a load of 200 and a busy disk, and with a debug build against a release. So they show only which calls now wait for the disk.
+
+| Call | `bindfs` before | After | Another ext4 before | After |
+|---|---|---|---|---|
+| A line of 64 bytes with `O_APPEND` | 0.17 ms | 17 ms | 0.06 ms | 0.09 ms |
+| An append of 4 KiB | 0.34 ms | 0.18 ms | 0.08 ms | 0.10 ms |
+| A write of 64 bytes in a burst | 0.20 ms | 0.10 ms | 0.06 ms | 0.07 ms |
+| Such a write after 2.5 s of rest | 9 ms | 29 ms | 0.2 ms | 6 ms |
+| Open, append and close | 24 ms | 20 ms | 0.3 ms | 24 ms |
 
 ## Options
 Only the last was built.
