@@ -109,7 +109,8 @@ fn a_host_that_falls_silent_for_good_holds_up_neither_the_output_nor_the_end() {
 
 #[test]
 fn beside_the_command_doctor_reaches_the_hosts_and_verify_vouches_for_nothing() {
-    let mut job = start(ring(), 3, |plan| plan);
+    // It must outlast the commands, however long they take.
+    let mut job = start(ring().args("1000000"), 3, |plan| plan);
     job.fresh_commit();
     job.cutline("verify").exits_with(2).says("nothing was read");
     let findings = job.cutline("doctor --json").json();
