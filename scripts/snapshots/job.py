@@ -23,7 +23,13 @@ class Snapshot:
     began: float
     committed: float
     event: Event
-    dropped_packets: int
+    counts: network.Counts
+
+
+@dataclass(frozen=True)
+class Rest:
+    span: tuple[float, float]
+    counts: network.Counts
 
 
 class Job:
@@ -80,15 +86,23 @@ class Job:
         stamped = (re.findall(r"^(\d{4}-\S+Z) (.*)", text, re.MULTILINE) for text in texts)
         return [[(datetime.fromisoformat(stamp).timestamp(), line) for stamp, line in lines] for lines in stamped]
 
-    def dropped_packets(self) -> int:
-        return network.dropped_packets() if self.case.network else 0
+    def counts(self) -> network.Counts:
+        return network.counts() if self.case.network else network.Counts()
+
+    def rest(self) -> Rest:
+        time.sleep(self.case.settling_s)
+        before, start = self.counts(), time.time()
+        time.sleep(self.case.rest_s)
+        return Rest(counts=self.counts() - before, span=(start, time.time()))
 
     def snapshot(self) -> Snapshot:
         coordinator = self.events("coordinator_elected")[-1]["node"]
         node = next((node for node in range(self.case.nodes) if coordinator.startswith(f"{network.address(node)}:")), 0)
-        dropped = self.dropped_packets()
+        before = self.counts()
         command = [str(self.cutline), "snapshot", "--json", f"--dir={self.folder}/m{node}/job"]
-        answer = subprocess.run(command, env=self.environment, stdout=subprocess.PIPE, timeout=PATIENCE_S, check=True)
+        answer = subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+        if answer.returncode:
+            raise SystemExit(f"no commit: {answer.stderr[-500:]}")
         number = json.loads(answer.stdout)["snapshot"]
 
         def told(kind: str) -> list[Event]:
@@ -96,7 +110,7 @@ class Job:
 
         self.wait_for("event of the commit", lambda: told("snapshot_committed"))
         commit = told("snapshot_committed")[0]
-        return Snapshot(told("snapshot_started")[0]["time"], commit["time"], commit, self.dropped_packets() - dropped)
+        return Snapshot(told("snapshot_started")[0]["time"], commit["time"], commit, self.counts() - before)
 
     def finish(self) -> None:
         (self.cues / "stop").touch()

@@ -70,5 +70,17 @@ def wire(network: Network, nodes_cores: list[list[int]], switch_cores: list[int]
         set_up("switch", f"v{node}", network.port, [switch_cores[node % len(switch_cores)]])
 
 
-def dropped_packets() -> int:
-    return sum(map(int, re.findall(r"qdisc tbf.*\n.*dropped (\d+)", shell("tc -n switch -s qdisc"))))
+@dataclass(frozen=True)
+class Counts:
+    """Of all ports together."""
+
+    sent_bytes: int = 0
+    dropped_packets: int = 0
+
+    def __sub__(self, earlier: "Counts") -> "Counts":
+        return Counts(self.sent_bytes - earlier.sent_bytes, self.dropped_packets - earlier.dropped_packets)
+
+
+def counts() -> Counts:
+    ports = re.findall(r"qdisc tbf.*\n Sent (\d+) .*dropped (\d+)", shell("tc -n switch -s qdisc"))
+    return Counts(sum(int(sent) for sent, _ in ports), sum(int(dropped) for _, dropped in ports))

@@ -5,7 +5,6 @@ import os
 import re
 import subprocess
 import sys
-import time
 from dataclasses import replace
 from pathlib import Path
 from statistics import median
@@ -14,8 +13,8 @@ from typing import Any
 import network
 import yardsticks
 from cases import CASES, Case
-from job import Job, Snapshot
-from meter import Meter, Span
+from job import Job, Rest, Snapshot
+from meter import Meter
 from threads import Threads
 
 Figures = dict[str, Any]
@@ -58,22 +57,30 @@ def phases(snapshot: Snapshot, logs: list[list[tuple[float, str]]], meter: Meter
     return figures
 
 
-def figures_of(job: Job, snapshots: list[Snapshot], threads: Threads) -> list[Figures]:
+def link_s(case: Case, snapshot: Snapshot, rest: Rest, meter: Meter) -> float | None:
+    """The time that a node's copy needs on the link. Zero and unchanged pages are not sent, so the switch counts its bytes."""
+    if not (case.network and case.network.bytes_per_s):
+        return None
+    messages_share = meter.sent((snapshot.began, snapshot.committed)) / meter.sent(rest.span)
+    return (snapshot.counts.sent_bytes - messages_share * rest.counts.sent_bytes) / case.nodes / case.network.bytes_per_s
+
+
+def figures_of(job: Job, snapshots: list[Snapshot], rests: list[Rest], threads: Threads, disk_s: float | None) -> list[Figures]:
     case, meter, logs, all_figures = job.case, Meter(job.cues), job.logs(), []
-    rests: list[Span] = [(it.committed + case.settling_s, it.committed + case.settling_s + case.rest_s) for it in snapshots]
-    for index, snapshot in enumerate(snapshots):
-        around, settled = rests[max(index - 1, 0) : index + 1], rests[index][0]
+    for index, (snapshot, rest) in enumerate(zip(snapshots, rests, strict=True)):
+        around, settled = [it.span for it in rests[max(index - 1, 0) : index + 1]], rest.span[0]
         rate, span = meter.rate(*around), (snapshot.began, snapshot.committed)
         all_figures.append({
             "pause_ms": meter.pause_ms(span),
             "longest_gap_ms": meter.longest_gap_ms(span),
-            "rest_pause_ms_per_s": meter.pause_ms(rests[index]) / case.rest_s,
+            "rest_pause_ms_per_s": meter.pause_ms(rest.span) / case.rest_s,
             "worst_pace_percent": meter.worst_pace_percent(span, rate),
             "cost_s": meter.lost_s((snapshot.began, settled), rate),
             "latency_s": snapshot.committed - snapshot.began,
+            "least_latency_s": disk_s or link_s(case, snapshot, rest, meter),
             "own_pause_ms": snapshot.event["pause_ms_max"],
             "own_cost_s": snapshot.event["cost_ms"] / 1e3,
-            "dropped_packets": snapshot.dropped_packets,
+            "dropped_packets": snapshot.counts.dropped_packets,
             "phases": phases(snapshot, logs, meter, rate, settled),
             "threads_s": threads.extra_per_rank((snapshot.began, settled), around),
         })
@@ -93,19 +100,17 @@ def measure(cutline: Path, case: Case, count: int, programs: Path, folder: Path)
     job = Job(cutline, case, programs / "traffic", folder, cores)
     os.sched_setaffinity(0, cores[case.ranks :])
     job.wait_for("first step", lambda: job.printed("out"))
-    threads, snapshots = Threads({event["pid"] for event in job.events("rank_started")}), []
+    threads, snapshots, rests = Threads({event["pid"] for event in job.events("rank_started")}), [], []
     for _ in range(count):
         snapshots.append(job.snapshot())
-        time.sleep(case.settling_s + case.rest_s)
+        rests.append(job.rest())
     threads.stopped.set()
     job.finish()
     os.sched_setaffinity(0, cores)
     check_answer(case, job.printed("out"), programs / "expect")
 
     node_bytes = snapshots[-1].event["state_bytes"] / case.nodes
-    link_rate = case.network and case.network.bytes_per_s
-    least_s = node_bytes / link_rate if link_rate else disk_s
-    return {"node_bytes": node_bytes, "memcpy_s": memcpy_s, "least_latency_s": least_s, "snapshots": figures_of(job, snapshots, threads)}
+    return {"node_bytes": node_bytes, "memcpy_s": memcpy_s, "snapshots": figures_of(job, snapshots, rests, threads, disk_s)}
 
 
 def main() -> None:
