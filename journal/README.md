@@ -841,6 +841,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2782](bugs/bug-2782-a-rollback-sees-its-own-lock.md) | On NFS, a restore warned that closed files were open or locked | fixed |
 | [B2781](bugs/bug-2781-the-copy-delays-the-ranks-messages.md) | The second copy delays the ranks' messages | fixed |
+| [B3661](bugs/bug-3661-a-copy-crawls-behind-a-full-queue.md) | A copy crawls behind a queue that fills before its first bytes | fixed |
+| [B3600](bugs/bug-3600-reading-ahead-asks-a-dead-disk-again.md) | Each read ahead asks a failing disk four times | fixed |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | partly fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
@@ -994,6 +996,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
 | [B3528](bugs/bug-3528-settled-files-count-as-taken.md) | After a restore, all of one block's settled files count as taken too early | fixed |
 | [B3481](bugs/bug-3481-open-directory-is-removed-by-a-command.md) | A commit could not be restored once a command had removed a directory that was open at the cut | fixed |
+| [B3610](bugs/bug-3610-peer-is-blamed-for-a-slow-sender.md) | A peer is blamed for a sender that is known to be slow | fixed |
 | [B3540](bugs/bug-3540-resume-takes-the-archive.md) | With `--resume`, a copy empties its original's archive | fixed |
 | [B3541](bugs/bug-3541-link-that-the-job-never-knew.md) | Pointing a link elsewhere stops a moved run | fixed |
 | [B3542](bugs/bug-3542-original-ignores-a-claim.md) | The original shares a member's scratch file | fixed |
@@ -1015,3 +1018,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |
 | [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
 | [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |
+| [B3680](bugs/bug-3680-hanging-mount-in-a-commands-words.md) | A hanging mount that a deferred command's words mention hung the job | fixed |
+| [B3681](bugs/bug-3681-purge-takes-the-signature.md) | A purge of old files took the job's signature | fixed |
