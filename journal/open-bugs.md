@@ -105,6 +105,9 @@ It goes strictly by what the bug's page shows:
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
+| [B3601](bugs/bug-3601-loose-ranks-wait-for-each-other.md) | **tried and failed** | Larger windows and other senders were timed. |
+| [B3002](bugs/bug-3002-pause-leaves-out-late-messages.md) | not reached | Long pauses are told truly now. A rank cannot see that it lacks a core. |
+| [B3682](bugs/bug-3682-second-descriptor-on-moosefs.md) | not reached | No fix has been tried. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | **tried and failed** | The others' lines from before the restore are copied now. Later ones can still be overwritten. |
 | [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | not reached | Scattered writes are fixed. The notes of lines that ranks append by turns are still held whole. |
 | [B3361](bugs/bug-3361-deferred-output-dies-in-a-power-cut.md) | **tried and failed** | The paths in a command's words are synced now. Nothing tells where a script writes. |

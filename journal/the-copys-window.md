@@ -30,6 +30,20 @@ So the sender on a link now takes no doses. Its steps are short, since it only l
 A trace of each core showed that their gaps in a snapshot come from cores that lose unlike shares to the saving threads, and not from the network. At 10 Gbit/s they were longer with the window than without, when the copy was as quick.
 At 1 Gbit/s the model's switch cuts every packet into frames, and handling those took 15% of the cores. A real card joins them again.
 
+## What the window costs loose ranks
+
+Two nodes of 8 x 1 GB at 10 Gbit/s, with stores in memory, on the quiet machine. The builds took turns, with two or three snapshots in a job.
+
+| | Jobs | Pause, ms | C, s | L, s |
+|---|---|---|---|---|
+| Close, d929322e | 1 | 299 to 312 | 7.7 to 9.2 | 12 to 23 |
+| Close, with the window | 1 | 23 to 60 | 4.6 to 6.0 | 9 to 11 |
+| Loose, d929322e | 2 | 255 to 452 | 3.2 to 3.8 | 14 to 21 |
+| Loose, with the window | 4 | **1,427 to 3,778** | **4.7 to 7.7** | 10 to 17 |
+
+The threads took as much of the cores as before. Without the window, the packets move in bursts, during the doses. With it they move all the time, and the kernel handles each connection's on one core, chosen by a hash.
+We guess that this is the unevenness that loose ranks wait for ([B3601](bugs/bug-3601-loose-ranks-wait-for-each-other.md)).
+
 ## Why it follows the best rate
 
 | Rule | Why not |
