@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `fixed/b3403_pack_ignores_the_memory_limit.py`.
+
+**The case had a race.** In one run of forty, the machine died in the middle of a sync, which rightly begins a restore before its loss is known. The case took that for packing, and gave no verdict.
+It now fails on any restore that begins after the loss, and on any rank that starts.

@@ -37,6 +37,9 @@ job.story(began)
 codes = [it.process.poll() for it in job.machines.values()]
 if kills():
     broken(f"{len(job.events('restore_started'))} restores were packed into too little memory, and the kernel killed {kills()} processes; codes {codes}")
-if job.events("restore_refused", since=began) and not job.events("restore_started"):
+# A machine that dies in a sync brings a restore before its loss is known. That one still counts on it, and packs nothing.
+lost = job.events("node_lost", since=began)
+is_packed = not lost or job.events("restore_started", since=lost[0]["time"]) or job.events("rank_started", "restore_finished", since=began)
+if job.events("restore_refused", since=began) and not is_packed:
     held("the restore was refused")
 held("the ranks were packed, and ended rightly") if job.finish() else void(f"a wrong end: {codes}")
