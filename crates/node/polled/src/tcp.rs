@@ -1,4 +1,4 @@
-//! What the kernel does for a connection while its reader sleeps between doses.
+//! What the kernel does for a connection while its threads sleep between doses.
 //!
 //! A kernel that refuses any of this only makes a copy slower, or less considerate. So no failure is reported.
 
@@ -48,6 +48,14 @@ pub fn bound_window(stream: &TcpStream, bytes: u32) {
 pub fn grow_receive_buffer(stream: &TcpStream) {
     set(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, BUFFER_BYTES);
     set(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+}
+
+/// False if the machine does not allow that. The buffer is then left for the kernel to size.
+pub fn grow_send_buffer(stream: &TcpStream) -> bool {
+    // The kernel doubles what it is asked for.
+    let (bytes, allowed) = (BUFFER_BYTES / 2, std::fs::read_to_string("/proc/sys/net/core/wmem_max"));
+    let is_allowed = allowed.is_ok_and(|it| it.trim().parse().is_ok_and(|most: u32| most >= bytes));
+    is_allowed.then(|| set(stream, libc::SOL_SOCKET, libc::SO_SNDBUF, bytes)).is_some()
 }
 
 fn set(stream: &TcpStream, level: i32, option: i32, value: u32) {
