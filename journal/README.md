@@ -121,7 +121,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
 | [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
 | [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
-| [the-copys-window](the-copys-window.md) | How the receiver keeps a copy from filling the queues of a link, and why its sender takes no doses |
+| [the-copys-window](the-copys-window.md) | How the receiver keeps a copy from filling the queues of a link |
 | [snapshots-on-links](snapshots-on-links.md) | The pause, C and L on a modelled network, before and after the window, and what stands in the way |
 | [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [sealing-once](sealing-once.md) | Encrypting each byte once, in the clone, and what the doses cost after that |

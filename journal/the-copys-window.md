@@ -20,11 +20,11 @@ The model has four nodes of seven ranks on one quiet machine, each behind its ow
 | The window alone | 65-98 / 1.2-1.6 / 4.7-4.8 | 81-96 / 0.5 / 4.4 | 54-60 / 2.0-2.2 / **11-13** | 218-428 / 1.8-1.9 / **10** | 28-54 / 1.4-1.6 / **10** |
 | With 4 MB of `SO_SNDBUF` | 80-96 / 1.1-1.2 / 4.3-4.7 | 81-144 / 0.4-0.6 / 3.5-4.1 | 28 / 2.0 / 4.2 | 501 / 1.6 / 4.5 | 43 / 1.3 / 3.9 |
 | The same with 0.1 ms for 0.25 | 53-109 / 0.9-1.0 / 4.1-5.4 | 89-93 / 0.5-0.6 / 3.2-3.6 | 176 / 2.1 / 4.2 | 501 / 1.6 / 4.5 | 48 / 1.3 / 4.0 |
-| **With a sender that the link wakes** | 72 / 1.8 / 5.6 | 77-162 / 0.6-0.7 / 3.9-4.2 | 44 / 1.8 / 3.7 | 709 / 1.8 / 4.4 | 89 / 1.5 / 3.6 |
+| With a sender that the link wakes | 72 / 1.8 / 5.6 | 77-162 / 0.6-0.7 / 3.9-4.2 | 44 / 1.8 / 3.7 | 709 / 1.8 / 4.4 | 89 / 1.5 / 3.6 |
 
 **Why a window alone was slow.** An earlier trial had met that too, and left it untraced. The kernel sizes a sender's buffer by its congestion window, which a small receive window keeps small.
 `ss` showed 180 to 250 KB. A sender that works in doses can hand over only that much every 16 ms. A large `SO_SNDBUF` cures it, but most kernels allow only 425 KB without root, which would hold eight connections to 210 MB/s.
-So the sender on a link now takes no doses. Its steps are short, since it only lends pages, and the two cures cost the same within the noise.
+So at first the link woke every sender, since the two cures seemed to cost the same. [A later trial](#what-the-window-costs-loose-ranks) favoured the buffer, which is now used wherever the machine allows it.
 
 **What the window does not cure.** The pause is the sum of all gaps of 10 ms or more. A loose rank that is 10 ms ahead of its neighbour waits that long, so those jobs "pause" for 15 ms a second even at rest.
 A trace of each core showed that their gaps in a snapshot come from cores that lose unlike shares to the saving threads, and not from the network. At 10 Gbit/s they were longer with the window than without, when the copy was as quick.
@@ -41,8 +41,22 @@ Two nodes of 8 x 1 GB at 10 Gbit/s, with stores in memory, on the quiet machine.
 | Loose, d929322e | 2 | 255 to 452 | 3.2 to 3.8 | 14 to 21 |
 | Loose, with the window | 4 | **1,427 to 3,778** | **4.7 to 7.7** | 10 to 17 |
 
-The threads took as much of the cores as before. Without the window, the packets move in bursts, during the doses. With it they move all the time, and the kernel handles each connection's on one core, chosen by a hash.
-We guess that this is the unevenness that loose ranks wait for ([B3601](bugs/bug-3601-loose-ranks-wait-for-each-other.md)).
+The link woke the senders in those jobs, and the threads took as much of the cores as before. Six variants then took turns in two jobs of four nodes with 7 x 400 MB, twice each.
+
+| At 10 Gbit/s | Loose: pause, ms | Pace, % | C, s | L, s | Close: pause, ms | C, s | L, s |
+|---|---|---|---|---|---|---|---|
+| No window | 174-186 | 81-85 | 1.7-1.8 | 9-12 | 244-308 | 3.1-4.7 | 4-12 |
+| The link wakes the sender | 702-1,277 | 52-59 | 2.2-2.3 | 4.7-5.2 | 105-212 | 2.5-2.6 | 4.5-4.6 |
+| **The same, bound to a core** | 900-926 | 52-57 | 2.1-2.4 | 4.4-5.7 | 63-94 | 2.4-2.5 | 4.3-4.4 |
+| **Doses, and a large buffer** | 509-605 | 57-62 | 1.9-2.2 | 4.4-5.6 | 64-77 | 2.3-2.4 | 4.5-4.6 |
+| Bound, with 0.8 ms for 0.25 | 786-817 | 55 | 2.0-2.2 | 4.3-4.8 | 72-88 | 2.5-2.6 | 4.3-4.4 |
+| Doses, with 0.8 ms | 949-1,002 | 53-54 | 2.1 | 4.4-4.5 | 79-81 | 2.5 | 4.4-4.5 |
+
+The two in bold are kept: doses where `net.core.wmem_max` allows the buffer, and the bound sender elsewhere.
+
+**Our guess was wrong** that small packets, handled on a few cores, were the cause, for a larger window did not help. The loose ranks' pause follows their pace ([B3601](bugs/bug-3601-loose-ranks-wait-for-each-other.md)).
+Without the window the copy lost packets and took twice as long, so it took less in each round. Here the store is in memory, and keeps up with anything. The next thing to try is to hold all saving to a fifth of each core:
+a minute more of L costs only as much goodput as a second of C. That would miss the bar for L, and by the first row it would still miss 100 ms.
 
 ## Why it follows the best rate
 
