@@ -68,7 +68,7 @@ with (cwd / "log").open("a") as log:
 job = Job(f"{options} --resume", command, cwd, job.home, env=dict(os.environ, LD_PRELOAD=str(library)))
 [code] = finish(job)
 
-if code == 65 and FORM == "held" and not CONTROL and f"{cwd}/log may have lost a line" in job.said():
+if code == 65 and FORM == "held" and not CONTROL and (CUES / "appended").exists() and f"{cwd}/log may have lost a line" in job.said():
     [code] = finish(Job(f"{options} --resume", command, cwd, job.home))
     held("a stop that names the log, and then exit 0") if code == 0 else broken(f"a stop, and then exit {code}")
 code == 0 or void(f"exit {code}: {job.said()[-300:]}")

@@ -101,7 +101,10 @@ fn a_record_is_synced_before_its_change_on_every_server_but_nfs() {
         let Some(job) = start_on(kind, 2) else { return };
         job.snapshot_now();
         let (job, mut exposed, mut changes) = (finish(job), BTreeSet::new(), 0);
-        replay(&job, kind, |call, path, unsynced| {
+        // A record's text is written to a file that has no name yet.
+        let (is_text, mut texts) = (|path: &Path| path.to_str().unwrap().contains("/#"), 0);
+        let left = replay(&job, kind, |call, path, unsynced| {
+            texts += usize::from(call == "write" && is_text(path));
             if call != "sync" && (path.starts_with("out") || path == "seen") {
                 changes += 1;
                 exposed.extend(
@@ -113,6 +116,7 @@ fn a_record_is_synced_before_its_change_on_every_server_but_nfs() {
             changes >= 9 && exposed.is_empty() != (kind == NFS),
             "{kind}, {changes} changes: {exposed:?}"
         );
+        assert!(texts > 0 && !left.files.iter().any(|it| is_text(it)), "{kind}: {:?}", left.files);
         unmount(&job);
     }
 }

@@ -65,9 +65,12 @@ fn stops_and_waits_join_up_and_count_once_from_ten_milliseconds_on() {
         it.work(11);
         it.wait(9);
         it.work(5);
-        it.wait(2);
+        // A stop inside a wait, which is noted later.
+        let from = it.now;
+        it.work(2);
         it.stop(12);
-        it.wait(1);
+        it.work(1);
+        it.gaps.note(Gap { from, to: it.now, stopped: Duration::ZERO });
         it.work(45);
         it.wait(3000);
     });
