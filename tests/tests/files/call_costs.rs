@@ -5,16 +5,19 @@ use cutline_tests::{Workload, program};
 const ROUNDS: usize = 300;
 /// Each call with its mark in the program, and the most system calls that it may make.
 const BOUNDS: [(&str, i32, usize); 5] = [
-    ("create", 101, 124),
+    ("create", 101, 123),
     ("rename", 102, 113),
     ("unlink", 103, 73),
-    ("append", 104, 24),
+    ("append", 104, 23),
     ("mkdir", 105, 38),
 ];
 
 /// A debug build checks each descriptor before it closes that. The look at the next mark's descriptor belongs to the mark.
+/// Whether an argument's memory has to be tried, by a mask that is none, depends on where the stack happens to lie.
 fn is_counted(call: &str) -> bool {
-    !call.contains("F_GETFD") && !call.starts_with(&format!("statx({},", i32::MAX))
+    !call.starts_with("rt_sigprocmask(0xffffffff")
+        && !call.contains("F_GETFD")
+        && !call.starts_with(&format!("statx({},", i32::MAX))
 }
 
 fn makes_inode(call: &str) -> bool {

@@ -32,6 +32,8 @@ pub(super) fn check(journal: &Journal, directory: FileId, name: &Name) -> io::Re
             && former != *name
             && is_changed(&former)?
             && !is_changed(name)?
+            // Those from before the last commit may be half removed. The floor is raised first, so it is read last.
+            && records.epoch >= journal.floor()?
         {
             return Err(io::Error::new(io::ErrorKind::Unsupported, WHY));
         }
