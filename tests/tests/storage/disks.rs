@@ -310,6 +310,10 @@ fn a_clusters_ledger_outlasts_full_disks_on_all_of_its_members() {
     }
     let mut cluster = Cluster::new(&Workload::new(3, program("cluster/chatter")), 3, 0);
     let disks = [0, 1, 2].map(|machine| Disk::at(cluster.sandbox.make_folder(cluster.disk(machine))));
+    // Once it is freed, each has room for the ledger, the stored runtime, and all pieces of two snapshots. With less, see B3603.
+    for disk in &disks {
+        rustix::mount::mount_remount(&disk.0, rustix::mount::MountFlags::empty(), "size=352m").unwrap();
+    }
     cluster = cluster.running();
     disks.iter().for_each(Disk::fill);
     (0..6).for_each(|_| _ = cluster.next("snapshot_aborted"));
