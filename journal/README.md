@@ -849,6 +849,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3682](bugs/bug-3682-second-descriptor-on-moosefs.md) | On MooseFS, a rank's second descriptor passes for another program's edit | open |
 | [B3602](bugs/bug-3602-half-removed-records-pass-for-a-reused-number.md) | Just after a commit, half removed records pass for a reused inode number | fixed |
 | [B3603](bugs/bug-3603-copies-keep-going-to-strangers.md) | After full disks, copies keep going to nodes that need the whole piece | open |
+| [B3683](bugs/bug-3683-own-chmod-after-a-cut.md) | The job's own `chmod` just after a cut passed for a script's | fixed |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | partly fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |

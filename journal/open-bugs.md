@@ -109,6 +109,7 @@ It goes strictly by what the bug's page shows:
 | [B3002](bugs/bug-3002-pause-leaves-out-late-messages.md) | not reached | Long pauses are told truly now. A rank cannot see that it lacks a core. |
 | [B3682](bugs/bug-3682-second-descriptor-on-moosefs.md) | not reached | No fix has been tried. |
 | [B3603](bugs/bug-3603-copies-keep-going-to-strangers.md) | not reached | No fix has been tried. It has no case. |
+| [B2832](bugs/bug-3683-own-chmod-after-a-cut.md) | **tried and failed** | Judging the first call's mode in every case stopped jobs that nobody touched. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | **tried and failed** | The others' lines from before the restore are copied now. Later ones can still be overwritten. |
 | [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | not reached | Scattered writes are fixed. The notes of lines that ranks append by turns are still held whole. |
 | [B3361](bugs/bug-3361-deferred-output-dies-in-a-power-cut.md) | **tried and failed** | The paths in a command's words are synced now. Nothing tells where a script writes. |

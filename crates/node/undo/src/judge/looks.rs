@@ -136,6 +136,11 @@ impl Noted {
         let is_own = |seen: &Labels| self.left_labels.iter().chain([&then]).any(|it| is_same(it, seen));
         // Of two calls at once, the first may leave labels that only a third finds.
         let is_found_own = match self.relabellers.len() {
+            // The look came after the cut, and may have seen what one of these calls has left. Nobody knows what the first should find.
+            1 if self.left_labels.iter().any(|it| is_same(it, &then)) => {
+                self.found_labels.iter().skip(1).all(is_own)
+            }
+            2.. if self.left_labels.iter().any(|it| is_same(it, &then)) => true,
             0 | 1 => self.found_labels.iter().all(is_own),
             _ => self.found_labels.iter().any(|it| is_same(it, &then)),
         };
@@ -173,5 +178,25 @@ impl Noted {
         }
         changes.bytes |= self.sessions.is_empty() && then.is_some_and(|it| now.has_other_bytes_than(it));
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B3683.
+    #[test]
+    fn a_look_that_has_seen_the_jobs_next_chmod_blames_nobody() {
+        let labels = |mode| Labels::new(mode, None);
+        let is_others = |then, (found, left), now| {
+            let (found_labels, left_labels) = (vec![labels(found)], vec![labels(left)]);
+            let noted = Noted { found_labels, left_labels, relabellers: [1].into(), ..Noted::default() };
+            noted.has_other_labels(labels(then), labels(now))
+        };
+        assert!(!is_others(0o601, (0o601, 0o602), 0o602));
+        assert!(!is_others(0o602, (0o601, 0o602), 0o602));
+        assert!(is_others(0o602, (0o601, 0o602), 0o604));
+        assert!(is_others(0o601, (0o604, 0o602), 0o602));
     }
 }
